@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"wattlease/internal/base/clock"
+	"wattlease/internal/base/power"
 	"wattlease/internal/base/ranges"
 	"wattlease/internal/protocol/cause"
 	"wattlease/internal/protocol/water"
@@ -71,8 +72,9 @@ func (b *bills) step(now clock.Time, l *leader) clock.Time {
 	}
 	b.turn, b.busy = now, true
 	b.directory.follow(b.root.state)
-	present, site := b.root.BillClock(), b.site
+	present, site, mostDraw := b.root.BillClock(), b.site, b.directory.mostDraw
 	turn := state.ReadBook(l.state, func(book *billing.Book) billsTurn {
+		b.collector.MostDraw = mostDraw
 		entry := b.collector.Turn(now, present.Now)
 		if site.At != 0 && site.Cause != book.SiteCause() {
 			entry = cmp.Or(entry, &billing.Entry{})
@@ -255,6 +257,7 @@ func (r *Root) receiveHallDrawn(now clock.Time, m *wire.HallDrawn) {
 type directory struct {
 	listings []*listing // as the state's enclaves
 	runs     []numberRun
+	mostDraw power.Watts // of any node that it has had
 }
 
 type listing struct {
@@ -285,7 +288,7 @@ func (d *directory) follow(s *state.State) {
 		} else {
 			numbers := make([]uint32, len(e.Members))
 			for i, n := range e.Members {
-				numbers[i] = n.Number
+				numbers[i], d.mostDraw = n.Number, max(d.mostDraw, n.Sheet.Max, n.HighestSetting())
 			}
 			listed.nodes = ranges.Of(numbers...)
 		}

@@ -29,6 +29,12 @@ func (b *Book) seams(r *Run) []int64 {
 	if b.Format6 {
 		seams = r.foldedSeam()
 	}
+	if b.Format7 {
+		seams = append(seams, b.monthsEndsIn(Period{r.From, min(r.Until, b.Now)})...)
+	}
+	for _, f := range r.Formers {
+		seams = append(seams, f.Sum.From, f.Sum.Until)
+	}
 	if r.Revival == nil {
 		return seams
 	}

@@ -22,10 +22,6 @@ const (
 	// Memory is for how long a run stays in the book after its end, and so can be corrected.
 	Memory = time.Hour
 
-	// Ended runs may weigh this much, which is about 10,000 small ones. Past it the oldest are forgotten early,
-	// and past mostWeight even those that still wait for their last counts. A flood of notices must not fill memory.
-	usualWeight, mostWeight = 120_000, 720_000
-
 	maxMembers  = 4000 // bytes
 	maxBindings = 64
 )
@@ -58,6 +54,11 @@ type Head struct {
 	Paused   int64  `cbor:",omitempty"` // for how long no root has led while the book took inheritances
 
 	MonthCut int64 `cbor:",omitempty" format:"6"` // the date of the last month's end at which the running runs were cut
+	CutAgain int64 `cbor:",omitempty" format:"7"` // when to look for running runs that could not be cut then, or 0
+
+	Shortfall     Shortfall `cbor:",omitzero" format:"7"`  // the last
+	Unsettled     int64     `cbor:",omitempty" format:"7"` // the latest end of a run that was forgotten before its neighbours had heard of it
+	ForgotRevived bool      `cbor:",omitempty" format:"7"` // a run that the last recovery took from a file is gone again
 
 	Bindings []binding `cbor:",omitempty"`           // the oldest first
 	Spells   []Spell   `cbor:",omitzero" format:"6"` // likewise
@@ -74,6 +75,8 @@ type binding struct {
 // Book has the running jobs, and those that have lately ended. Its zero value is empty. Only entries of the log change it.
 type Book struct {
 	Head
+
+	room room // only tests set it
 
 	ended    []*Run // in the order of Run.Closed
 	weight   int    // theirs
@@ -93,9 +96,6 @@ type Image struct {
 	Head Head
 	Runs []*Run
 }
-
-// IsFlooded reports whether the book holds more ended runs than usual, since jobs end faster than they are measured.
-func (b *Book) IsFlooded() bool { return b.weight > usualWeight }
 
 // Image shares the book's runs.
 func (b *Book) Image() Image { return Image{b.Head, b.runs()} }
@@ -119,6 +119,9 @@ func (b *Book) Load(img Image) {
 	for _, r := range img.Runs {
 		b.insert(r)
 	}
+	for _, runs := range b.byID { // as in a book that was never stored
+		sortedOnce(runs)
+	}
 }
 
 // running yields the runs that have not ended, in no fixed order.
@@ -133,11 +136,16 @@ func (b *Book) running(yield func(*Run) bool) {
 func (b *Book) runs() []*Run { return append(sortedOnce(slices.Collect(b.running)), b.ended...) }
 
 func (b *Book) insert(r *Run) {
+	b.enter(r)
+	b.list(r)
+}
+
+// enter files a run by its serial and its id.
+func (b *Book) enter(r *Run) {
 	if b.bySerial == nil {
 		b.bySerial, b.byID, b.index = map[uint64]*Run{}, map[string][]*Run{}, index{}
 	}
 	b.bySerial[r.Serial], b.byID[r.ID] = r, append(b.byID[r.ID], r)
-	b.list(r)
 }
 
 func (b *Book) remove(r *Run) {
@@ -211,12 +219,14 @@ func (b *Book) Place(p Placement, date int64) *Run {
 		b.insert(r)
 	}
 	b.redated = append(b.redated, r.ID)
+	b.placeEarlierPiece(r, p, at)
 	if r.Ended == 0 && r.Priority == p.Priority && r.staysOn(p.Nodes, p.Priority) { // it is listed as it should be
 		b.relabel(r, p)
 		b.restake(r, p.Stakes, at)
 		b.note(r)
 		return r
 	}
+	defer b.spare(r, nil, Period{at, Forever})()
 	b.unlist(r)
 	if r.Ended != 0 { // a start with the very date of an ended run, which therefore goes on
 		r.endAt(Forever)
@@ -227,6 +237,7 @@ func (b *Book) Place(p Placement, date int64) *Run {
 	}
 	b.relabel(r, p)
 	r.stay(at, p.Nodes, p.Priority)
+	b.boundStays(r)
 	b.list(r)
 	b.restake(r, p.Stakes, at)
 	b.note(r)
@@ -322,6 +333,7 @@ const (
 // End ends a run at a date, or moves the end that it has.
 func (b *Book) End(r *Run, date int64, by Evidence) {
 	at, guessed := b.timeOf(date), b.mustGuessEnd(r, by)
+	b.endEarlierPiece(r, date, by)
 	if r.Crowded = nil; guessed {
 		r.Revival.Cleared, r.Revival.Noticed, r.Revival.Unlisted = at, by == Noticed || by == ByHand, by == Unlisted
 		at = min(at, max(r.Revival.Lost.From, r.Revival.Vouched))
@@ -340,6 +352,9 @@ func (b *Book) End(r *Run, date int64, by Evidence) {
 func (b *Book) moveEnd(r *Run, at, date int64, guessed bool) {
 	if r.Ended == 0 {
 		r.LastListed = b.Listed
+	}
+	if !guessed {
+		defer b.spare(r, nil, Period{at, r.Until})()
 	}
 	if b.unlist(r); r.Ended == 0 && b.Format5 && len(r.Slices) > 0 { // unlike a run that is added with its end
 		r.HeldUntil = b.Now
@@ -369,6 +384,7 @@ func (b *Book) SetUndated(r *Run, from, until int64) {
 	if undated == old {
 		return
 	}
+	defer b.spare(r, nil, old.covering(undated))()
 	if old.Overlaps(undated) {
 		r.recount(Period{min(old.From, undated.From), max(old.From, undated.From)})
 		r.recount(Period{min(old.Until, undated.Until), max(old.Until, undated.Until)})
@@ -394,25 +410,12 @@ func (b *Book) note(r *Run) {
 
 // Finish comes after everything else that an entry does to the book. It takes the named limit that now sets the ceiling, or "".
 func (b *Book) Finish(limit string) {
+	b.cutEnded()
 	b.followDates()
 	if limit != b.limitAt(Forever) {
 		b.Bindings = append(slices.Clip(b.Bindings[max(len(b.Bindings)+1-maxBindings, 0):]), binding{b.Now, limit})
 	}
-	for len(b.ended) > 0 {
-		r := b.ended[0]
-		if b.Now-r.Closed < Memory.Milliseconds() && b.weight <= mostWeight && (b.weight <= usualWeight || r.Stale != 0) {
-			return
-		}
-		if b.weight <= usualWeight && b.mayRunOn(r) {
-			b.keepLonger(r)
-			continue
-		}
-		b.save(r)
-		b.remove(r)
-		b.forgotten = append(b.forgotten, r)
-		b.ForgottenUntil = max(b.ForgottenUntil, r.Until)
-		b.KnownSince, b.Forgotten = max(b.KnownSince, r.Until), max(b.Forgotten, r.Saved.Number)
-	}
+	b.forgetOldest()
 }
 
 func (b *Book) limitAt(at int64) string {

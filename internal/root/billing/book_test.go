@@ -291,11 +291,11 @@ func TestARunThatKeepsChangingTakesBoundedRoomAndLosesNothing(t *testing.T) {
 	job := Key{"7", w.date()}
 	for i := range uint32(4 * maxStays) {
 		w.place(job, power.Normal, ranges.Set{1, 2 + i%2})
-		w.pass(2000)
+		w.pass(10_000)
 	}
 	w.end(job, 0, Noticed)
 	w.pass(200)
-	if w.wantBill(job, 2*maxStays*12_000, 2*maxStays*6000, 0); len(w.book.Find(job).Stays) > maxStays {
+	if w.wantBill(job, 2*maxStays*60_000, 2*maxStays*30_000, 0); len(w.book.Find(job).Stays) > maxStays {
 		t.Error("it has too many stays")
 	}
 }
@@ -324,7 +324,7 @@ func TestAHostNeverPaysForAGuestThatTheBookHasForgotten(t *testing.T) {
 	w.pass(Memory.Milliseconds() + 8000)
 	w.end(host, Memory.Milliseconds(), Dated)
 	w.pass(1000)
-	w.wantBill(host, 12_000, 20_000, 12_000)
+	w.wantBill(host, 15_000, 20_000, 10_000) // all but the guest's time
 }
 
 func TestARunWhoseStartARecoveryLostGetsItsRecordFromARootsFile(t *testing.T) {

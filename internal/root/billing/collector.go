@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"wattlease/internal/base/clock"
+	"wattlease/internal/base/power"
 	"wattlease/internal/base/ranges"
 	"wattlease/internal/protocol/cause"
 	"wattlease/internal/protocol/wire"
@@ -38,6 +39,9 @@ type Collector struct {
 	// Stopwatch, if set, also bounds a turn. Units of work miss that a visit to a scattered job can cost a hundred times as much.
 	Stopwatch clock.Clock
 
+	// MostDraw is the most that any node can draw, or 0 if that is not known.
+	MostDraw power.Watts
+
 	book *Book
 	ask  func(wire.Question) // may be given any number of nodes
 
@@ -56,7 +60,6 @@ type Collector struct {
 	entry Entry
 
 	visited map[uint64]bool // by Run.Serial
-	unseen  []*Run          // see unseenSharers
 }
 
 type staleRun struct {
@@ -69,6 +72,7 @@ type account struct {
 	run       *Run
 	questions []*question
 	survey    survey
+	inquiries []*inquiry
 	due       clock.Time
 	listed    int64 // the run's Stale when it was last put among the unsaved
 	place     int   // in the rota
@@ -157,7 +161,7 @@ func (c *Collector) Hear(now clock.Time, said *wire.Answer, circuits []Hold) {
 		return
 	}
 	taken := false
-	for _, q := range append(slices.Clip(a.questions), a.survey.pieces...) {
+	for _, q := range a.allQuestions() {
 		if own, fraction, ok := q.partOf(region); ok && q.Job == said.Job && (!taken || q.portions != nil) { // two may have asked about one cell
 			c.take(now, q, said, circuits, own, fraction)
 			taken = true
@@ -170,6 +174,14 @@ func (c *Collector) Hear(now clock.Time, said *wire.Answer, circuits []Hold) {
 		other.repeat = min(other.repeat, now.Add(leastRepeat))
 	}
 	c.wake(a.run)
+}
+
+func (a *account) allQuestions() []*question {
+	all := append(slices.Clip(a.questions), a.survey.pieces...)
+	for _, q := range a.inquiries {
+		all = append(all, q.pieces...)
+	}
+	return all
 }
 
 // take gives a question its own part of an answer, of which it pays a fraction.
@@ -204,7 +216,7 @@ func (c *Collector) NextTurn() clock.Time {
 // Turn asks the questions that are due, at one of the book's times. If it returns an entry, that must be applied before the next turn.
 func (c *Collector) Turn(now clock.Time, at int64) *Entry {
 	const inheritedPerEntry, yieldsPerEntry = 500, 100
-	c.now, c.time, c.work, c.visited, c.unseen = now, at, 0, map[uint64]bool{}, nil
+	c.now, c.time, c.work, c.visited = now, at, 0, map[uint64]bool{}
 	first := min(len(c.inherited), inheritedPerEntry)
 	c.entry, c.inherited = Entry{Inherited: c.inherited[:first]}, c.inherited[first:]
 	first = min(len(c.yielding), yieldsPerEntry)
@@ -222,7 +234,7 @@ func (c *Collector) Turn(now clock.Time, at int64) *Entry {
 	e.Counts = slices.DeleteFunc(e.Counts, func(count Count) bool { return count.Overlaps(recounts[count.Run]) })
 	e.Save = slices.DeleteFunc(e.Save, func(serial uint64) bool { return recounts[serial].Length() > 0 })
 	c.saveOverdue()
-	if len(e.Recounts)+len(e.Settled)+len(e.Counts)+len(e.Peaks)+len(e.Surveyed)+len(e.Inherited)+len(e.Save) == 0 && e.Unrecorded == 0 {
+	if len(e.Recounts)+len(e.Settled)+len(e.Counts)+len(e.Peaks)+len(e.Surveyed)+len(e.Inherited)+len(e.Salvaged)+len(e.Save) == 0 && e.Unrecorded == 0 {
 		return nil
 	}
 	return e
@@ -267,7 +279,7 @@ func (c *Collector) saveOverdue() {
 
 // visit does what a run needs, and returns when it will next need anything.
 func (c *Collector) visit(a *account) clock.Time {
-	r, due := a.run, c.pursuePeak(a)
+	r, due := a.run, min(c.pursuePeak(a), c.pursueSalvage(a))
 	owed := r.Owed // as it will be after this entry
 	settled := r.Disturbed.empty()
 	if !settled {
@@ -290,7 +302,7 @@ func (c *Collector) visit(a *account) clock.Time {
 	switch {
 	case r.Ended == 0:
 		due = min(due, c.now.Add(time.Duration(c.nextCheckpoint(r)-c.time)*time.Millisecond))
-	case r.Stale != 0 && len(owed) == 0:
+	case r.Stale != 0 && len(owed)+len(a.inquiries) == 0:
 		c.entry.Save = append(c.entry.Save, r.Serial)
 	}
 	return due

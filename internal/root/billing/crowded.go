@@ -23,7 +23,7 @@ func (b *Book) keepLonger(r *Run) {
 // ProlongCrowdedOut says that a job still ran at a date. It returns the run that was crowded out, or nil if there is none or a list has lacked it since.
 func (b *Book) ProlongCrowdedOut(id string, date int64) *Run {
 	for _, r := range b.byID[id] {
-		if nodes := r.Crowded; b.mayRunOn(r) && b.timeOf(date) > r.From {
+		if nodes := r.Crowded; b.mayRunOn(r) && (b.timeOf(date) > r.From || b.Format7 && b.timeOf(date) > r.began()) {
 			if b.ForgottenUntil > r.Until { // others may have paid for its nodes since
 				r.UnknownBefore = max(r.UnknownBefore, b.ForgottenUntil)
 			}

@@ -24,13 +24,16 @@ type Entry struct {
 	Surveyed   []uint64 `cbor:",omitzero" format:"5"` // the serials of runs whose peaks were all found before these Counts
 
 	Site *SiteChange `cbor:",omitzero" format:"6"`
+
+	Salvaged []Salvage `cbor:",omitzero" format:"7"` // after Counts
 }
 
 // Recount has some of a run's time counted again, since another run has turned out to share its nodes, or not to.
 type Recount struct {
 	Run uint64 `cbor:"1,keyasint"`
 	Period
-	Taken ranges.Set `cbor:"2,keyasint,omitempty"` // the nodes that Revival.Taken gains in this period
+	Taken ranges.Set `cbor:"2,keyasint,omitempty"`           // the nodes that Revival.Taken gains in this period
+	Nodes ranges.Set `cbor:"3,keyasint,omitzero" format:"7"` // those that have changed; nil for all
 }
 
 // Settlement says that all the recounts have been made which a run's Disturbed called for, after that many edits.
@@ -45,6 +48,8 @@ type Count struct {
 	Edits uint64 `cbor:"3,keyasint"`                     // the run's, when the leader decided this. A change that overtakes the entry voids the count
 	Lent  bool   `cbor:"4,keyasint,omitempty"`           // the nodes counted for another run
 	Rough bool   `cbor:"7,keyasint,omitzero" format:"5"` // it may have missed the peak
+
+	GivenUp Bound `cbor:"8,keyasint,omitzero" format:"7"` // if that is why it is empty
 	Region
 	Measurement
 
@@ -57,13 +62,8 @@ func (b *Book) Apply(e *Entry) {
 		b.followSite(e.Site)
 	}
 	for _, c := range e.Recounts {
-		if r := b.bySerial[c.Run]; r != nil {
-			if c.Taken != nil && r.Revival != nil {
-				r.Revival.take(Region{c.Taken, c.Period})
-			}
-			r.recount(c.Period)
-			r.Outranked = true
-			b.note(r)
+		for r := b.bySerial[c.Run]; r != nil; r = b.laterPiece(r, c.Until) { // a month's end may have overtaken the entry
+			b.recount(r, &c)
 		}
 	}
 	for _, s := range e.Settled {
@@ -77,6 +77,9 @@ func (b *Book) Apply(e *Entry) {
 	b.endSurveys(e.Surveyed)
 	for _, c := range e.Counts {
 		if r := b.bySerial[c.Run]; r != nil && b.count(r, &c) {
+			if c.GivenUp != 0 {
+				b.giveUp(c.GivenUp)
+			}
 			if c.Rough {
 				r.Unsurveyed = r.Unsurveyed.covering(c.Period)
 			}
@@ -84,6 +87,11 @@ func (b *Book) Apply(e *Entry) {
 				b.hear(r, c.Witness, c.Until)
 			}
 			b.note(r)
+		}
+	}
+	for _, s := range e.Salvaged {
+		if r := b.bySerial[s.Run]; r != nil {
+			b.salvage(r, &s)
 		}
 	}
 	for _, i := range e.Inherited {
@@ -94,6 +102,7 @@ func (b *Book) Apply(e *Entry) {
 			b.takeList(&i)
 		}
 	}
+	b.cutEnded()
 	for _, serial := range e.Save {
 		if r := b.bySerial[serial]; r != nil {
 			b.save(r)
@@ -109,6 +118,16 @@ func (b *Book) Apply(e *Entry) {
 	if e.Draw != nil {
 		b.Draw.Apply(e.Draw, b.closePage)
 	}
+}
+
+func (b *Book) recount(r *Run, c *Recount) {
+	if c.Taken != nil && r.Revival != nil {
+		r.Revival.take(Region{c.Taken, c.Period})
+	}
+	defer b.spare(r, c.Nodes, c.Period)()
+	r.recount(c.Period)
+	r.Outranked = true
+	b.note(r)
 }
 
 func (b *Book) endSurveys(serials []uint64) {

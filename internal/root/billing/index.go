@@ -20,6 +20,7 @@ type index map[uint32]*block
 type block struct {
 	running []tenant
 	ended   []tenant // in the order of Run.Closed
+	revived []tenant // those of both that may have stakes where they have no stay; see unseenTime
 }
 
 // tenant is a run in one block. It repeats what a search asks first, since each run lies elsewhere in memory.
@@ -60,11 +61,16 @@ func (b *block) listFor(r *Run) *[]tenant {
 	return &b.ended
 }
 
-func (x index) add(r *Run) {
-	var nodes ranges.Set
+// allNodes returns those that the run has ever had.
+func (r *Run) allNodes() (nodes ranges.Set) {
 	for _, s := range r.Stays {
 		nodes = nodes.Union(s.Nodes)
 	}
+	return nodes
+}
+
+func (x index) add(r *Run) {
+	nodes := r.allNodes()
 	blocks := make([]uint32, 0, nodes.Size()/blockSize+1)
 	for n, bits := range eachBlock(nodes) {
 		b := x[n]
@@ -74,6 +80,9 @@ func (x index) add(r *Run) {
 		}
 		list := b.listFor(r)
 		*list, blocks = append(*list, tenant{r, bits, r.Closed, r.Period}), append(blocks, n)
+		if r.EndGuessed || r.CopiedAt != 0 {
+			b.revived = append(b.revived, tenant{run: r, nodes: bits})
+		}
 	}
 	r.blocks = ranges.Of(blocks...)
 }
@@ -82,7 +91,22 @@ func (x index) remove(r *Run) {
 	for n := range r.blocks.All {
 		list := x[n].listFor(r)
 		*list = withoutItem(*list, slices.IndexFunc(*list, func(t tenant) bool { return t.run == r }))
+		x[n].revived = slices.DeleteFunc(x[n].revived, func(t tenant) bool { return t.run == r })
 	}
+}
+
+// revivedOn returns the runs that a recovery has brought back on any of some nodes, unless all their time has stays.
+func (x index) revivedOn(nodes ranges.Set) (runs []*Run) {
+	for n, bits := range eachBlock(nodes) {
+		if b := x[n]; b != nil {
+			for _, t := range b.revived {
+				if t.nodes&bits != 0 {
+					runs = append(runs, t.run)
+				}
+			}
+		}
+	}
+	return sortedOnce(runs)
 }
 
 // weight is about in proportion to the memory that a run takes.

@@ -72,7 +72,7 @@ func (b *Book) gainsBy(i *Inheritance) bool {
 	case i.Epoch == b.LastRecord>>32 || b.LastLost.Until == 0 || i.Sums.Had == 0 && !b.Format5:
 		return false
 	case r == nil:
-		return true
+		return !b.ForgotRevived
 	case r.CopiedAt != 0:
 		return r.EndGuessed && r.Inherited.Millis < i.Measured
 	default:

@@ -1,6 +1,7 @@
 package billing
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -17,45 +18,192 @@ func LastMonthsEnd(date int64) int64 {
 // IsMonthsEnd reports whether a run that begins at a date may have been cut from the one before for that reason.
 func IsMonthsEnd(date int64) bool { return date == LastMonthsEnd(date+1) }
 
-// MayCut reports whether a run spans a date, has no record yet, and can be cut there with no loss.
-func (b *Book) MayCut(r *Run, date int64) bool {
-	at := date - b.Stepped
-	countedPast := func(s Slice) bool { return s.Millis > 0 && s.Until > at+latestCut }
-	return r.From < at && at < r.Until && (r.Ended == 0 || r.Saved == nil) && !r.EndGuessed && !r.InDoubt() && !slices.ContainsFunc(r.Slices, countedPast) &&
-		max(r.CopiedAt, r.Copy.Until, b.Converted) <= at && b.Find(Key{r.ID, date}) == nil
+// monthsEndsIn returns the book's times at which a month ends within a period, by the present clocks.
+func (b *Book) monthsEndsIn(p Period) (times []int64) {
+	for date := LastMonthsEnd(b.DateOf(p.Until)); date > b.DateOf(p.From); date = LastMonthsEnd(date) {
+		times = append(times, date-b.Stepped)
+	}
+	return times
 }
 
-// GoOn ends a run at a date, and begins another there that has all the rest of it.
-func (b *Book) GoOn(r *Run, date int64) {
-	at := date - b.Stepped
-	b.LastRun++
-	next := &Run{Label: r.Label, Serial: b.LastRun, Tag: r.Tag, Resumed: true, Period: Period{at, Forever}, Crowded: r.Crowded, Stakings: r.Stakings}
-	next.Started, next.Repeat, next.Undated = date, true, r.Undated.common(next.Period)
-	if next.Undated.Length() == 0 {
-		next.Undated = Period{}
+// timeIn returns the book's time at a date, by the clocks that dated the run's end if it has one.
+func (b *Book) timeIn(r *Run, date int64) int64 {
+	if r.Ended != 0 && b.Format7 {
+		return r.Until - (r.Ended - date)
 	}
-	next.Order, next.Began = r.Order, r.began()
-	for _, s := range r.Stays {
-		if s.Until > at {
-			next.stay(max(s.From, at), s.Nodes, s.Priority)
+	return date - b.Stepped
+}
+
+// Spans reports whether a run began before a date, and goes on after it.
+func (b *Book) Spans(r *Run, date int64) bool {
+	at := b.timeIn(r, date)
+	return r.From < at && at < r.Until
+}
+
+// MayCut reports whether a run spans a date, and can be cut there now with no loss.
+//
+// One that a recovery has left in doubt must wait until it is known to have run on, or ends. If the job has another run from that
+// date, the lost log had made the cut, and the records that were kept stand. A sum spans a month's end only after an upgrade or a step of the clocks.
+func (b *Book) MayCut(r *Run, date int64) bool {
+	if !b.Format7 {
+		return b.mayCutInFormat6(r, date)
+	}
+	at, next := b.timeIn(r, date), b.Find(Key{r.ID, date})
+	spans := func(s Slice) bool { return s.Millis > 0 && s.From < at && s.Until > at+latestCut }
+	return b.Spans(r, date) && (r.Ended != 0 || !r.InDoubt()) && b.Converted <= at && !slices.ContainsFunc(r.Slices, spans) &&
+		(next == nil || next.Length() == 0 && !next.EndGuessed)
+}
+
+// cutEnded cuts each ended run that the entry has changed, at every month's end that it spans.
+func (b *Book) cutEnded() {
+	if !b.Format7 {
+		return
+	}
+	for _, r := range slices.Clone(b.changed) {
+		for r.Stale != 0 && b.MayCut(r, LastMonthsEnd(r.Ended)) {
+			b.GoOn(r, LastMonthsEnd(r.Ended))
 		}
 	}
-	until, ended, final := r.Until, r.Ended, r.Final
-	r.Crowded = nil
-	r.ranOn()
-	b.moveEnd(r, at, date, false)
-	b.insert(next)
-	if b.note(next); ended != 0 {
-		b.moveEnd(next, until, ended, false)
-		next.Final = final
+}
+
+// GoOn ends a run at a date, and begins another there that has all the rest of it. Nothing changes for its neighbours, and its sums stay.
+func (b *Book) GoOn(r *Run, date int64) {
+	if !b.Format7 {
+		b.goOnInFormat6(r, date)
+		return
+	}
+	at := b.timeIn(r, date)
+	b.unlist(r)
+	if at < r.CopiedAt { // the copy shows that it ran past the cut
+		r.unfold()
+	}
+	r.splitSliceAt(at)
+	next := r.rest(at)
+	next.Started = date
+	r.keepOnly(Period{r.From, at})
+	if r.Ended == 0 {
+		r.LastListed, r.HeldUntil = b.Listed, b.Now
+	}
+	r.Ended, r.Closed, r.Final, r.Crowded, r.EndGuessed = date, b.Now, false, nil, r.EndGuessed && r.CopiedAt <= at
+	b.list(r)
+	b.note(r)
+	b.addPiece(next)
+}
+
+// rest returns a new run with all that r has from some time on.
+func (r *Run) rest(at int64) *Run {
+	next := &Run{
+		Label: r.Label, Tag: r.Tag, Resumed: true, Order: r.Order, Began: r.began(), Period: r.Period,
+		Ended: r.Ended, EndGuessed: r.EndGuessed, Final: r.Final, LastListed: r.LastListed, Crowded: r.Crowded,
+		Stays: r.Stays, Highest: r.Highest, Undated: r.Undated, Owed: r.Owed, Slices: r.Slices, Formers: r.Formers, Stakings: r.Stakings, Blurred: r.Blurred,
+		Unsurveyed: r.Unsurveyed, Resized: r.Resized, Disturbed: r.Disturbed, UnknownBefore: r.UnknownBefore, HeldUntil: r.HeldUntil, Outranked: r.Outranked,
+	}
+	next.keepOnly(Period{at, Forever})
+	next.Repeat, next.MostNodes = true, cmp.Or(next.mostNodes(), r.MostNodes)
+	if r.Revival != nil && (r.EndGuessed || r.Revival.Lost.Until > at) {
+		next.Revival = new(*r.Revival)
+		next.Revival.Earlier = 0
+		next.Outlasted = slices.DeleteFunc(slices.Clone(r.Outlasted), func(v recovery) bool { return v.At <= at })
+	}
+	return next
+}
+
+func (r *Run) mostNodes() (most int) {
+	for _, s := range r.Stays {
+		most = max(most, s.Nodes.Size())
+	}
+	return most
+}
+
+// keepOnly takes from a run all that lies outside a period, whose ends no slice spans. It changes no list in place.
+func (r *Run) keepOnly(p Period) {
+	var stays []Stay
+	for _, s := range r.Stays {
+		if s.Overlaps(p) || s.Length() == 0 && p.From <= s.From && s.From < p.Until {
+			if s.Folded != 0 {
+				s.Folded = max(s.nodeMillis(p), 1)
+			}
+			s.Period = s.Period.common(p)
+			stays = append(stays, s)
+		}
+	}
+	r.Period, r.Stays, r.Owed = r.common(p), stays, r.Owed.during(p)
+	r.Slices = slices.DeleteFunc(slices.Clone(r.Slices), func(s Slice) bool { return !s.Overlaps(p) })
+	r.dropFormers(func(f former) bool { return f.Sum.common(p) != f.Sum.Period })
+	r.Undated, r.Unsurveyed = r.Undated.within(p), r.Unsurveyed.within(p)
+}
+
+// addPiece adds the rest of a run. It takes the place of one with its key that a date has left with no time, and corrects that one's record.
+func (b *Book) addPiece(next *Run) {
+	if empty := b.Find(next.Key); empty != nil {
+		b.unlist(empty)
+		next.Serial, next.Edits, next.Saved, next.Stale = empty.Serial, empty.Edits+1, empty.Saved, 0
+		next.Disturbed = Region{next.Disturbed.Nodes.Union(empty.Disturbed.Nodes), next.Disturbed.covering(empty.Disturbed.Period)}
+		*empty = *next
+		next = empty
+	} else {
+		b.LastRun++
+		next.Serial = b.LastRun
+		b.enter(next)
+	}
+	if next.Ended != 0 {
+		next.Closed = b.Now
+	}
+	b.list(next)
+	b.redated = append(b.redated, next.ID)
+	b.note(next)
+}
+
+// earlierPiece returns the run from which a month's end has cut r, or nil.
+func (b *Book) earlierPiece(r *Run) (earlier *Run) {
+	if r.Began == 0 || !b.Format7 {
+		return nil
+	}
+	for _, other := range b.byID[r.ID] {
+		if other.began() == r.Began && other.From < r.From && other.Ended != 0 && (earlier == nil || other.From > earlier.From) {
+			earlier = other
+		}
+	}
+	return earlier
+}
+
+// laterPiece returns the run that a month's end before some time has cut from r, or nil.
+func (b *Book) laterPiece(r *Run, before int64) *Run {
+	if r.Ended == 0 || before <= r.Until {
+		return nil
+	}
+	for _, other := range b.byID[r.ID] {
+		if other.Began != 0 && other.From < before && b.earlierPiece(other) == r {
+			return other
+		}
+	}
+	return nil
+}
+
+// endEarlierPiece comes before End. A late end may lie before a month's end that has cut the run. So may one that a recovery has lost.
+func (b *Book) endEarlierPiece(r *Run, date int64, by Evidence) {
+	earlier := b.earlierPiece(r)
+	if earlier == nil {
+		return
+	}
+	switch at, guessed := b.timeOf(date), b.mustGuessEnd(r, by); {
+	case at < earlier.Until:
+		b.End(earlier, date, by)
+	case guessed && r.Revival.Lost.From < earlier.Until && b.mustGuessEnd(earlier, by) && !earlier.EndGuessed:
+		b.End(earlier, earlier.Ended, by)
+	case !guessed && earlier.EndGuessed && at > r.From:
+		b.End(earlier, b.DateOf(r.From), Dated)
 	}
 }
 
-// CutEnded cuts the runs that this entry has ended after a date.
-func (b *Book) CutEnded(date int64) {
-	for _, r := range slices.Clone(b.changed) {
-		if r.Ended != 0 && b.MayCut(r, date) {
-			b.GoOn(r, date)
+// placeEarlierPiece comes before Place changes a run from some time on, which may likewise lie before the cut.
+func (b *Book) placeEarlierPiece(r *Run, p Placement, at int64) {
+	if earlier := b.earlierPiece(r); earlier != nil && at < earlier.Until {
+		if !slices.Equal(p.Nodes, r.lastNodes()) {
+			b.Resize([]*Run{earlier}, b.DateOf(at), b.DateOf(earlier.Until), p.Nodes, p.Hostlist())
+		}
+		if !sameStakes(p.Stakes, r.Stakes()) {
+			b.restake(earlier, p.Stakes, at)
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"wattlease/internal/base/ranges"
 	"wattlease/internal/protocol/wire"
 )
 
@@ -75,16 +76,19 @@ func sortedOnce(runs []*Run) []*Run {
 func (c *Collector) settle(a *account) {
 	r := a.run
 	c.withdraw(r, r.Disturbed.Period)
-	neighbours, _ := c.neighbours(r, r.Disturbed) // if they are not known, this run is not charged
-	counted := func(s Slice) bool { return s.Overlaps(r.Disturbed.Period) }
-	if slices.ContainsFunc(neighbours, r.mayShareWith) && slices.ContainsFunc(r.Slices, counted) { // by other stakes
-		c.entry.Recounts = append(c.entry.Recounts, Recount{Run: r.Serial, Period: r.Disturbed.Period})
+	neighbours, _ := c.neighbours(r, r.Disturbed)                                            // if they are not known, this run is not charged
+	if slices.ContainsFunc(neighbours, r.mayShareWith) && r.hasCounted(r.Disturbed.Period) { // by other stakes
+		var shared ranges.Set
+		for _, other := range neighbours {
+			shared = shared.Union(other.allNodes())
+		}
+		c.entry.Recounts = append(c.entry.Recounts, Recount{Run: r.Serial, Period: r.Disturbed.Period, Nodes: changedAmong(r, shared.Common(r.Disturbed.Nodes))})
 	}
 	for _, other := range neighbours {
 		sameJob := other.ID == r.ID && !other.Outranked && !other.Overlaps(r.Period) // their time has only been divided anew
 		if !sameJob && (r.everOutranks(other) || r.mayShareWith(other)) && c.mayHaveCounted(other, r.Disturbed.Period) {
 			c.work += visitWork
-			c.entry.Recounts = append(c.entry.Recounts, Recount{Run: other.Serial, Period: r.Disturbed.Period})
+			c.entry.Recounts = append(c.entry.Recounts, Recount{Run: other.Serial, Period: r.Disturbed.Period, Nodes: changedAmong(other, r.Disturbed.Nodes)})
 			c.withdraw(other, r.Disturbed.Period)
 		}
 	}
@@ -97,7 +101,11 @@ func (c *Collector) mayHaveCounted(r *Run, p Period) bool {
 	if a := c.accounts[r.Serial]; a != nil && slices.ContainsFunc(a.questions, asks) {
 		return true
 	}
-	return !r.Outranked || c.visited[r.Serial] || slices.ContainsFunc(r.Slices, func(s Slice) bool { return s.Overlaps(p) })
+	return !r.Outranked || c.visited[r.Serial] || r.hasCounted(p)
+}
+
+func (r *Run) hasCounted(p Period) bool {
+	return slices.ContainsFunc(r.Slices, func(s Slice) bool { return s.Overlaps(p) }) || slices.ContainsFunc(r.Formers, func(f former) bool { return f.Sum.Overlaps(p) })
 }
 
 // withdraw drops the questions about some of a run's time, with their answers.
@@ -111,7 +119,7 @@ func (c *Collector) withdraw(r *Run, p Period) {
 // as unmeasured at once. It takes and returns what will be owed after this entry.
 func (c *Collector) plan(a *account, owed regions) regions {
 	r, waiting := a.run, backlogOf(a.questions)
-	for _, region := range c.unasked(a, owed, &waiting) {
+	for _, region := range c.cutAtSeams(r, c.unasked(a, owed, &waiting)) {
 		if region.Nodes = region.Nodes.Without(waiting.full()); region.empty() {
 			continue
 		}
@@ -122,7 +130,7 @@ func (c *Collector) plan(a *account, owed regions) regions {
 			}
 			for _, part := range own {
 				if part = part.common(free.Region); !part.empty() {
-					c.entry.Counts, owed = append(c.entry.Counts, Count{Run: r.Serial, Edits: r.Edits, Lent: free.Lent, Region: part}), owed.without(part)
+					c.entry.Counts, owed = append(c.entry.Counts, Count{Run: r.Serial, Edits: r.Edits, Lent: free.Lent, GivenUp: free.GivenUp, Region: part}), owed.without(part)
 				}
 			}
 			own, c.work = own.without(free.Region), c.work+len(own)*visitWork/10
@@ -142,7 +150,7 @@ func (c *Collector) plan(a *account, owed regions) regions {
 
 // questionFor opens one about a part of a run. An inner part has more of the run on both sides.
 func (c *Collector) questionFor(r *Run, part Region, inner bool) *question {
-	span := wire.Span{From: part.From, Until: part.Until, Slack: uint32(max((min(r.Until, c.time)-r.From)/slackPart, leastSlack))}
+	span := wire.Span{From: part.From, Until: part.Until, Slack: c.slackOf(r)}
 	portions := c.portionsOf(r, part)
 	if inner && portions == nil {
 		span.Slack = max(span.Slack, leastGap) // what is misplaced goes to the run's next piece
@@ -151,6 +159,10 @@ func (c *Collector) questionFor(r *Run, part Region, inner bool) *question {
 		c.vouch(r, part, &span)
 	}
 	return &question{Span: span, missing: regions{part}, portions: portions, attested: r.attested(), began: c.now, repeat: c.now}
+}
+
+func (c *Collector) slackOf(r *Run) uint32 {
+	return uint32(max((min(r.Until, c.time)-r.From)/slackPart, leastSlack))
 }
 
 // unasked returns what is owed, is ready to be counted, and is in no question yet.
@@ -181,13 +193,16 @@ func (c *Collector) unasked(a *account, owed regions, waiting *backlog) (ready r
 // notCharged returns the parts of a region that a run does not pay for. They may overlap.
 func (c *Collector) notCharged(r *Run, region Region) []Count {
 	neighbours, known := c.neighbours(r, region)
-	var unknown Period
-	if !known {
-		unknown.Until = region.Until
-	} else if r.Outranked {
+	unknown := Count{Region: Region{Nodes: region.Nodes}}
+	switch {
+	case !known:
+		unknown.Until, unknown.GivenUp = region.Until, TooManyEnds
+	case r.Outranked:
 		unknown.Until = c.book.ForgottenUntil
+	case len(r.Stakings) > 0:
+		unknown.Until = c.book.Unsettled
 	}
-	free := []Count{{Region: Region{region.Nodes, r.Undated}}, {Region: Region{region.Nodes, unknown}}}
+	free := []Count{{Region: Region{region.Nodes, r.Undated}}, unknown}
 	for _, part := range r.unknownOn(region.Nodes) {
 		free = append(free, Count{Region: part})
 	}
@@ -195,6 +210,7 @@ func (c *Collector) notCharged(r *Run, region Region) []Count {
 		free = append(free, Count{Lent: true, Region: taken})
 	}
 	for _, other := range neighbours {
+		free = append(free, blurred(r, other)...)
 		for _, own := range r.Stays {
 			for _, theirs := range other.Stays {
 				if own.Overlaps(region.Period) && own.Overlaps(theirs.Period) && other.outranks(theirs.Priority, r, own.Priority) {
@@ -210,6 +226,17 @@ func (c *Collector) notCharged(r *Run, region Region) []Count {
 		}
 	}
 	return free
+}
+
+// cutAtSeams cuts regions where no slice may span, not even an empty one: at a month's end, and around a former slice.
+func (c *Collector) cutAtSeams(r *Run, list regions) regions {
+	for _, at := range c.book.monthsEndsIn(Period{r.From, min(r.Until, c.time)}) {
+		list = list.cutAt(at)
+	}
+	for _, f := range r.Formers {
+		list = list.cutAt(f.Sum.From).cutAt(f.Sum.Until)
+	}
+	return list
 }
 
 // divide cuts regions wherever their time must be told apart: at a change of the bounds, around a recovery, and between old slices.

@@ -66,7 +66,7 @@ func (c *Collector) portionsOf(r *Run, region Region) []portion {
 			note(other, s.common(region))
 		}
 	}
-	for _, other := range c.unseenSharers() {
+	for _, other := range c.book.index.revivedOn(region.Nodes) {
 		for _, unseen := range c.book.unseenTime(other) {
 			if other.ID != r.ID {
 				note(other, unseen.common(region))

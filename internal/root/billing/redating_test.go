@@ -215,7 +215,6 @@ func TestACopyOfNoLengthLeavesEarlierTimeOpenToDates(t *testing.T) {
 
 func TestARunBeforeACopyPaysWhereThatHasNot(t *testing.T) {
 	w := newWorld(t)
-	w.book.Format6 = true
 	backup := w.backUp()
 	w.pass(20_000)
 	running := w.start("7", 1, 1)

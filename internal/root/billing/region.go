@@ -26,6 +26,14 @@ func (p Period) common(other Period) Period {
 	return Period{max(p.From, other.From), min(p.Until, other.Until)}
 }
 
+// within is common, but returns the zero Period if that is empty.
+func (p Period) within(other Period) Period {
+	if !p.Overlaps(other) {
+		return Period{}
+	}
+	return p.common(other)
+}
+
 // covering returns the shortest period that has both.
 func (p Period) covering(other Period) Period {
 	switch {

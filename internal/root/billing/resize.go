@@ -25,11 +25,12 @@ func (b *Book) Resize(runs []*Run, from, until int64, nodes ranges.Set, hostlist
 		if region.empty() || !r.Overlaps(region.Period) || !slices.ContainsFunc(r.Stays, region.contradicts) || !b.Format6 && len(r.Stays)+2 > maxStays {
 			continue
 		}
+		keep := b.spare(r, r.givenUpFor(region), region.Period)
 		b.unlist(r)
 		for len(r.Stays)+2 > maxDatedStays {
 			r.foldOldest()
 		}
-		if r.resize(region); nodes.Size() > r.MostNodes {
+		if r.resize(region, b.Format7); nodes.Size() > r.MostNodes {
 			r.MostNodes, r.Members = nodes.Size(), Shorten(hostlist)
 		}
 		if b.Format5 {
@@ -39,6 +40,7 @@ func (b *Book) Resize(runs []*Run, from, until int64, nodes ranges.Set, hostlist
 			r.Closed = b.Now
 		}
 		b.list(r)
+		keep()
 		b.note(r)
 		b.redated = append(b.redated, r.ID)
 	}
@@ -48,9 +50,15 @@ func (r Region) contradicts(s Stay) bool {
 	return s.Folded == 0 && s.Overlaps(r.Period) && !slices.Equal(s.Nodes, r.Nodes)
 }
 
-func (r *Run) resize(to Region) {
+// givenUpFor returns the nodes that the run has had, and a region lacks. It is never nil.
+func (r *Run) givenUpFor(to Region) ranges.Set {
+	return append(ranges.Set{}, r.allNodes().Without(to.Nodes)...)
+}
+
+// resize disturbs the nodes that the run keeps too, unless it is to be exact.
+func (r *Run) resize(to Region, exact bool) {
 	var stays []Stay
-	var changed []Region
+	var changed, disturbed []Region
 	add := func(nodes ranges.Set, p Period, like Stay) {
 		if last := len(stays) - 1; p.Length() == 0 {
 			return
@@ -74,11 +82,14 @@ func (r *Run) resize(to Region) {
 		add(to.Nodes, p, s)
 		add(s.Nodes, Period{p.Until, s.Until}, s)
 		changed = append(changed, Region{s.Nodes.Union(to.Nodes), p})
+		disturbed = append(disturbed, Region{s.Nodes.Without(to.Nodes).Union(to.Nodes.Without(s.Nodes)), p})
 	}
-	r.Stays = stays
+	if r.Stays = stays; !exact {
+		disturbed = changed
+	}
 	for _, c := range changed {
 		r.Owed = r.Owed.without(c).with(Region{to.Nodes, c.Period})
 		r.recount(c.Period)
 	}
-	r.disturb(changed...)
+	r.disturb(disturbed...)
 }

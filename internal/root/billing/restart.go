@@ -10,6 +10,6 @@ func (b *Book) AllRuns() []*Run { return sortedOnce(slices.Collect(maps.Values(b
 
 // Restart forgets every run. No time before the present is charged again.
 func (b *Book) Restart() {
-	*b = Book{Head: b.Head, saved: b.saved, forgotten: append(b.forgotten, b.AllRuns()...)}
+	*b = Book{Head: b.Head, room: b.room, saved: b.saved, forgotten: append(b.forgotten, b.AllRuns()...)}
 	b.KnownSince, b.ForgottenUntil, b.Forgotten = b.Now, b.Now, b.LastRecord
 }

@@ -55,7 +55,7 @@ func (b *Book) Recover(epoch uint64, kept, listed int64) {
 	}
 	before := b.LastRecord >> 32
 	b.LastRecord, b.KnownSince, b.InDoubt = epoch<<32, b.Now, true
-	b.LastLost, b.Paused = Period{kept, b.Now}, 0
+	b.LastLost, b.Paused, b.ForgotRevived = Period{kept, b.Now}, 0, false
 	b.closePage() // a file that was kept may have the rest of its hour
 	for r := range b.running {
 		v := &Revival{Lost: Period{min(max(kept, r.From), b.Now), b.Now}, Date: b.DateOf(b.Now), Epoch: before, LastList: b.LastList, Taken: r.taken()}

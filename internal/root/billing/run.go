@@ -14,7 +14,7 @@ const (
 	// maxSlices is how many sums a run keeps apart. With more, less is asked for again when a date changes.
 	maxSlices = 10
 
-	// maxStays bounds the stays of a run that keeps changing. Past it the oldest are folded into one.
+	// maxStays bounds the stays of a run that keeps changing. Past it the oldest are folded into one; see isSpare.
 	maxStays = 64
 
 	// maxDatedStays leaves room for dates to add stays to a run that already has maxStays.
@@ -45,6 +45,10 @@ type Run struct {
 
 	Stakings []staking `cbor:",omitempty" format:"6"` // the oldest first; never changed in place
 	Began    int64     `cbor:",omitempty" format:"6"` // the From of the run that it goes on from, if a month's end has cut that
+
+	Blurred int64 `cbor:",omitempty" format:"7"` // its stakings before this time have been dropped
+
+	Formers []former `cbor:",omitempty" format:"7"` // never changed in place
 
 	Crowded ranges.Set `cbor:",omitempty" format:"5"` // those of its nodes that have too many newer jobs to keep it
 
@@ -152,9 +156,6 @@ func (r *Run) stay(at int64, nodes ranges.Set, priority power.Priority) {
 	r.Stays, r.Until, r.Owed = append(r.Stays, Stay{Region: region, Priority: priority}), Forever, r.Owed.with(region)
 	r.MostNodes = max(r.MostNodes, nodes.Size())
 	r.disturb(region)
-	if len(r.Stays) > maxStays {
-		r.foldOldest()
-	}
 }
 
 func (r *Run) foldOldest() {
@@ -205,10 +206,11 @@ func (r *Run) disturb(changed ...Region) {
 	}
 }
 
-// recount drops the slices that have any time of a period, and owes all their time again. Nothing is ever
-// subtracted from a sum, so if a node cannot answer a second time, the result is a gap and never a wrong charge.
+// recount drops the slices that have any time of a period, and owes all their time again. If a node cannot
+// answer a second time, the result is a gap and never a wrong charge. Call spare first, to keep that gap small.
 func (r *Run) recount(p Period) {
 	var dropped Period
+	r.dropFormers(func(f former) bool { return f.Sum.Overlaps(p) })
 	r.Slices = slices.DeleteFunc(r.Slices, func(s Slice) bool {
 		if s.Overlaps(p) {
 			dropped = dropped.covering(s.Period)
@@ -232,6 +234,7 @@ func (b *Book) count(r *Run, c *Count) (taken bool) {
 		return true
 	}
 	b.addSlice(r, Slice{c.Period, c.Measurement})
+	r.compareFormers(c)
 	return true
 }
 
@@ -246,7 +249,7 @@ func (b *Book) addSlice(r *Run, sum Slice) {
 	})
 	place, _ := slices.BinarySearchFunc(r.Slices, sum.From, func(s Slice, from int64) int { return cmp.Compare(s.From, from) })
 	r.Slices = slices.Insert(r.Slices, place, sum)
-	if len(r.Slices) > maxSlices {
+	if len(r.Slices) > maxSlices+2*len(r.Formers) {
 		r.thin(b.Now, b.seams(r))
 	}
 }

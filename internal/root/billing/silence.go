@@ -48,7 +48,7 @@ func (b *Book) boundOwed(r *Run) {
 	if len(r.Owed) <= maxOwed {
 		return
 	}
-	if !b.Format5 {
+	if b.giveUp(TooManyMisses); !b.Format5 {
 		slices.SortStableFunc(r.Owed, func(a, b Region) int { return cmp.Compare(b.Until, a.Until) })
 		r.Owed = r.Owed[:maxOwed]
 		return

@@ -11,13 +11,8 @@ import (
 // Jobs that share a node divide its energy by their stakes in it. This file keeps those; portions.go divides.
 // A run with no stake in a node is taken to want all of it, and the node then counts for one run alone; see Run.outranks.
 
-const (
-	// maxStakings bounds Run.Stakings. Past it the oldest is dropped, which matters only if its time is counted again.
-	maxStakings = 64
-
-	// lateStakes is how many milliseconds back a change of stakes may reach into counted time. Agents may have forgotten more.
-	lateStakes = 600_000
-)
+// lateStakes is how many milliseconds back a run's first stakes may reach into counted time. Agents may have forgotten more.
+const lateStakes = 600_000
 
 // Stake is what a run holds on each of some nodes, in thousandths.
 type Stake struct {
@@ -66,11 +61,17 @@ func (b *Book) DateStakes(r *Run, stakes []Stake, from, until int64) {
 	b.setStakes(r, stakes, p)
 }
 
-// setStakes leaves alone what was counted long ago. No stakes change nothing.
+// setStakes leaves alone what was counted long ago with no stakes. No stakes change nothing.
 func (b *Book) setStakes(r *Run, stakes []Stake, p Period) {
 	for _, s := range r.Slices {
-		if s.From < b.Now-lateStakes {
+		switch {
+		case s.From >= b.Now-lateStakes:
+		case !b.Format7:
 			p.From = max(p.From, s.Until)
+		case len(r.Stakings) == 0:
+			p.From = max(p.From, min(s.Until, b.Now-lateStakes))
+		case len(r.Stakings[0].Stakes) == 0:
+			p.From = max(p.From, min(s.Until, r.Stakings[1].From))
 		}
 	}
 	if len(stakes) == 0 || p.Length() == 0 {
@@ -80,8 +81,11 @@ func (b *Book) setStakes(r *Run, stakes []Stake, p Period) {
 	if changed = changed.common(r.Period); changed.Length() == 0 && len(r.Stakings) > 0 {
 		return
 	}
-	if extra := len(stakings) - maxStakings; extra > 0 {
-		stakings[extra].From, stakings = 0, stakings[extra:]
+	for len(stakings) > 1 && b.isSpare(len(stakings), stakings[1].From) {
+		if b.Format7 {
+			r.Blurred = max(r.Blurred, stakings[1].From)
+		}
+		stakings[1].From, stakings = 0, stakings[1:]
 	}
 	before := r.weight()
 	if r.Stakings = stakings; r.Ended != 0 {
@@ -167,19 +171,6 @@ func (b *Book) unseenTime(r *Run) (unseen []Region) {
 		unseen = append(unseen, Region{r.lastNodes(), Period{r.Until, b.beforeNextRun(r, until)}})
 	}
 	return unseen
-}
-
-// unseenSharers returns the runs with stakes that a recovery has brought back. It looks for them once in a turn.
-func (c *Collector) unseenSharers() []*Run {
-	if c.unseen == nil && c.book.LastLost.Until != 0 {
-		c.unseen = []*Run{}
-		for _, r := range c.book.bySerial {
-			if len(r.Stakings) > 0 && (r.EndGuessed || r.CopiedAt != 0) {
-				c.unseen = append(c.unseen, r)
-			}
-		}
-	}
-	return c.unseen
 }
 
 func (r *Run) mayShareWith(other *Run) bool { return len(r.Stakings) > 0 && len(other.Stakings) > 0 }

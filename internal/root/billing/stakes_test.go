@@ -11,12 +11,6 @@ import (
 	"wattlease/internal/protocol/wire"
 )
 
-func newSharedWorld(t *testing.T) *world {
-	w := newWorld(t)
-	w.book.Format6 = true
-	return w
-}
-
 func (w *world) share(key Key, nodes ranges.Set, stakes ...Stake) Key {
 	p := Placement{Label: Label{Key: key}, Nodes: nodes, Hostlist: func() string { return "some" }, Stakes: stakes}
 	w.entry(func() { w.book.Place(p, w.date()) })
@@ -35,7 +29,7 @@ func (w *world) endAll(keys ...Key) {
 }
 
 func TestJobsDivideANodeByTheirGPUsOrElseTheirCPUs(t *testing.T) {
-	w := newSharedWorld(t)
+	w := newWorld(t)
 	a, b := w.startSharing("a", Stake{GPUs: 6, CPUs: 1}), w.startSharing("b", Stake{GPUs: 2, CPUs: 1})
 	c, d := w.startSharing("c", Stake{CPUs: 1}), w.startSharing("d", Stake{CPUs: 4})
 	w.pass(8000) // 12 kJ
@@ -54,7 +48,7 @@ func TestJobsDivideANodeByTheirGPUsOrElseTheirCPUs(t *testing.T) {
 }
 
 func TestAJobWithNoStakeTakesANodeWholeOrNotAtAll(t *testing.T) {
-	w := newSharedWorld(t)
+	w := newWorld(t)
 	old := w.startSharing("old")
 	w.pass(2000)
 	a, b := w.startSharing("a", Stake{CPUs: 1}), w.startSharing("b", Stake{CPUs: 1})
@@ -68,7 +62,7 @@ func TestAJobWithNoStakeTakesANodeWholeOrNotAtAll(t *testing.T) {
 }
 
 func TestStakesThatComeLateCountFromTheStart(t *testing.T) {
-	w := newSharedWorld(t)
+	w := newWorld(t)
 	a, b := w.startSharing("a"), w.startSharing("b")
 	w.pass(30_000)
 	w.share(a, ranges.Of(1), Stake{GPUs: 2})
@@ -89,7 +83,7 @@ func TestSharedBillsMatchARecountOfEachMoment(t *testing.T) {
 		Period
 	}
 	for seed := range uint64(40) {
-		w, random := newSharedWorld(t), rand.New(rand.NewPCG(seed, 1))
+		w, random := newWorld(t), rand.New(rand.NewPCG(seed, 1))
 		slots, tolerance := []int{6, 40}[seed%2], 10.0 // the second crowds the nodes
 		if seed%4 != 1 {
 			w.chaos = random
@@ -153,7 +147,7 @@ func TestSharedBillsMatchARecountOfEachMoment(t *testing.T) {
 }
 
 func TestTheJobsOfACrowdedNodeAskTheSameFewQuestions(t *testing.T) {
-	w, spans := newSharedWorld(t), map[wire.Span]bool{}
+	w, spans := newWorld(t), map[wire.Span]bool{}
 	w.edit = func(a *wire.Answer) { spans[a.Span] = true }
 	var keys []Key
 	for i := range 100 {
@@ -177,7 +171,7 @@ func TestTheJobsOfACrowdedNodeAskTheSameFewQuestions(t *testing.T) {
 }
 
 func TestASharerWhoseEndIsGuessedLeavesItsShareToNobody(t *testing.T) {
-	w := newSharedWorld(t)
+	w := newWorld(t)
 	a, b := w.startSharing("a", Stake{GPUs: 3}), w.startSharing("b", Stake{GPUs: 1})
 	w.pass(4000)
 	kept := w.clock.Now
@@ -201,7 +195,7 @@ func TestADatedSharerPaysWhereTheGrantsNamedItsNeighbour(t *testing.T) {
 		"in time": {0, 12_000 * 3 / 2 * 3 / 4, 4000}, "late": {4000, 16_000 * 3 / 2 * 3 / 4, 4000}, "never": {-1, 6000 * 3 / 2 * 3 / 4, 10_000},
 	} {
 		t.Run(name, func(t *testing.T) {
-			w := newSharedWorld(t)
+			w := newWorld(t)
 			a, b := w.startSharing("a", Stake{GPUs: 3}), w.startSharing("b", Stake{GPUs: 1})
 			w.book.Find(a).Tag, w.book.Find(b).Tag = 1, 2
 			w.pass(4000)

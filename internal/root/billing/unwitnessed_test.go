@@ -5,7 +5,6 @@ import "testing"
 func TestLostTimeIsNodeTimeOnlyWithAWitness(t *testing.T) {
 	for witness, want := range map[string]int64{"none": 50_000, "a file": 22_000, "the nodes": 0, "the scheduler": 0} {
 		w := newWorld(t)
-		w.book.Format6 = true
 		job := w.start("7", 1, 1)
 		w.pass(10_000)
 		backup := w.backUp()
@@ -34,7 +33,6 @@ func TestLostTimeIsNodeTimeOnlyWithAWitness(t *testing.T) {
 
 func TestCorrectionsKeepTheFirstEnd(t *testing.T) {
 	w := newWorld(t)
-	w.book.Format6 = true
 	job := w.start("7", 1, 1)
 	w.pass(30_000)
 	first := w.date()

@@ -32,7 +32,7 @@ type world struct {
 }
 
 func newWorld(tb testing.TB) *world {
-	w := &world{TB: tb, book: &Book{Head: Head{Format5: true}}, clock: Clock{Now: noon}, edit: func(*wire.Answer) {}}
+	w := &world{TB: tb, book: &Book{Head: Head{Format5: true, Format6: true, Format7: true}}, clock: Clock{Now: noon}, edit: func(*wire.Answer) {}}
 	w.elect()
 	w.entry(func() { w.book.Open(1, false) })
 	return w

@@ -17,11 +17,12 @@ type bookHead struct {
 	lastNode  uint32
 	lostAt    int64 // the end of its LastLost
 	monthCut  int64
+	cutAgain  int64
 	converted int64
 }
 
 func headOf(book *billing.Book) bookHead {
-	return bookHead{book.Clock, book.LastRecord != 0, book.InDoubt, book.LastNode, book.LastLost.Until, book.MonthCut, book.Converted}
+	return bookHead{book.Clock, book.LastRecord != 0, book.InDoubt, book.LastNode, book.LastLost.Until, book.MonthCut, book.CutAgain, book.Converted}
 }
 
 // KeepBookAt has all later work on the book done at a desk. Without one, that is done within each entry.

@@ -1,6 +1,9 @@
 package state
 
 import (
+	"cmp"
+	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -44,4 +47,45 @@ func TestAJobWhoseEndIsTheMonthsFirstEntryIsCutToo(t *testing.T) {
 	if len(runs) != 2 || runs[0].Ended != end || runs[1].Started != end || runs[1].Ended != atSecond(monthsEnd+20) {
 		t.Fatalf("the runs are %s", d.describe())
 	}
+}
+
+func (d *dated) wantAroundMonthsEnd(seconds ...float64) {
+	d.t.Helper()
+	var got []float64
+	for _, r := range d.Book().RunsOf("7") {
+		if r.Length() > 0 {
+			got = append(got, float64(r.Started-atSecond(monthsEnd))/1000, float64(cmp.Or(r.Ended, atSecond(monthsEnd+1000))-atSecond(monthsEnd))/1000)
+		}
+	}
+	if !slices.EqualFunc(got, seconds, func(a, b float64) bool { return math.Abs(a-b) < 0.01 }) {
+		d.t.Errorf("the runs start and end at %v, want %v", got, seconds)
+	}
+}
+
+func TestARunThatIsDatedLateIsCutToo(t *testing.T) {
+	d := newDated(t)
+	d.list(monthsEnd+10, "", 0, 0, 0)
+	d.account(0, monthsEnd+30, []float64{monthsEnd - 35, monthsEnd + 20})
+	d.wantAroundMonthsEnd(-35, 0, 0, 20)
+
+	d = newDated(t)
+	d.list(monthsEnd+10, "", 0, 0, 0)
+	d.start(monthsEnd + 14)
+	d.account(0, monthsEnd+30, []float64{monthsEnd - 35, 0})
+	d.wantAroundMonthsEnd(-35, 0, 0, 1000)
+
+	d = newDated(t)
+	d.list(monthsEnd+10, "", 0, 0, 0)
+	d.start(monthsEnd - 15) // the notice has waited
+	d.wantAroundMonthsEnd(-15, 0, 0, 1000)
+}
+
+func TestANoticeThatHasWaitedOverAMonthsEndEndsBothRuns(t *testing.T) {
+	d := newDated(t)
+	d.start(monthsEnd - 100)
+	d.list(monthsEnd+3, "running", 0, 0, 0)
+	d.end(monthsEnd - 20)
+	d.wantAroundMonthsEnd(-100, -20)
+	d.start(monthsEnd - 10)
+	d.wantAroundMonthsEnd(-100, -20, -10, 0, 0, 1000)
 }

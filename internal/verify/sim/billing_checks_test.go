@@ -15,6 +15,9 @@ import (
 func (b *billingRun) checkSharing() {
 	for _, r := range b.read {
 		job := b.jobOf(r.ID)
+		if b.shares != nil {
+			return // see checkAgainstSchedule
+		}
 		var own, unknown int64
 		var drawn float64
 		for _, node := range job.Nodes {

@@ -45,6 +45,7 @@ type billingRun struct {
 	noLists bool           // the scheduler sends only notices
 	noDates bool           // its lists never date a job that has a guessed end
 	clerks  []*clerk
+	books
 	drawn   [][]float64                    // by node, the joules up to each meterGap
 	stopped []bool                         // by node, whether its agent has been killed or paused
 	started map[string]bool                // the jobs that the log has had
@@ -81,10 +82,12 @@ func runBillingSeed(t *testing.T, seed uint64) {
 	t.Run(fmt.Sprint(seed), func(t *testing.T) {
 		t.Parallel()
 		b, twists := newBilling(t, drawBillingDay(t, seed), seed), twistsOf(seed)
+		b.drawBooks(seed)
 		b.playAndCheck(func() {
 			if twists.guests {
 				b.drawGuests()
 			}
+			b.playAccounting()
 			b.playScheduler(pick(b.world, 0, 0.2, 0.5))
 			b.drawDiskFaults()
 			if twists.step {
@@ -114,6 +117,7 @@ func (b *billingRun) playAndCheck(plan func()) {
 	}
 	b.checkUsage()
 	b.checkSharing()
+	b.checkAgainstSchedule()
 	b.checkGuessedEnds()
 	b.checkRootsAgree()
 }
@@ -160,7 +164,7 @@ func newBilling(t *testing.T, day *scenario.Scenario, seed uint64) *billingRun {
 	for _, r := range b.roots {
 		c := &clerk{root: r}
 		r.equip, b.clerks = func(config *root.Config) { b.open(c, config) }, append(b.clerks, c)
-		b.every(3*time.Second, c.whileRunning(func() { _ = b.gather(c); c.offer() }))
+		b.every(3*time.Second, c.whileRunning(func() { _ = b.gather(c); c.offer(b.dates) }))
 		b.every(30*time.Second, c.whileRunning(func() { _ = c.Save(true) }))
 	}
 	return b
@@ -175,13 +179,19 @@ func (b *billingRun) every(gap time.Duration, f func()) {
 	b.after(gap, again)
 }
 
-// offer tells the root what its file knows and the log may not.
-func (c *clerk) offer() {
+// offer tells the root what its file knows and the log may not. Only dates can use time that no file has.
+func (c *clerk) offer(dates bool) {
 	r := c.root.root
 	r.Inherit(c.Inheritances())
 	if since := r.State().Book().LostSince(); since != 0 && r.Leading() {
 		kept, _ := c.FromEarlierEpochs(since) // it is tried again
 		r.Yield(kept)
+		if extent, err := c.Extent(); dates && err == nil && c.Whole() == nil {
+			for _, lost := range extent.Lost {
+				r.Unrecorded(lost.From, lost.Until)
+			}
+			r.UnrecordedAfter(kept)
+		}
 	}
 }
 
@@ -270,7 +280,7 @@ func (b *billingRun) playScheduler(loss float64) {
 		line := b.lineOf(job)
 		if !b.chance(loss) {
 			b.after(job.Start, func() {
-				send(state.Request{Kind: state.StartJob, Name: line.Name, Nodes: line.Nodes, Priority: line.Priority})
+				send(state.Request{Kind: state.StartJob, Name: line.Name, Nodes: line.Nodes, Priority: line.Priority, Shares: b.shares})
 			})
 		}
 		if !b.chance(loss) {
@@ -278,12 +288,15 @@ func (b *billingRun) playScheduler(loss float64) {
 		}
 	}
 	b.every(listGap, func() {
-		list := state.Request{Kind: state.ReconcileJobs, AsOf: b.log.state.Revision, Notes: state.ListNotes{Ended: map[string]int64{}}}
+		list := state.Request{Kind: state.ReconcileJobs, AsOf: b.log.state.Revision, Shares: b.shares, Notes: state.ListNotes{Ended: map[string]int64{}, Began: map[string]int64{}}}
 		for _, job := range b.jobs {
 			if now := b.now.Sub(b.zero); endOf(job) <= now {
 				list.Notes.Ended[job.ID] = b.dateOf(endOf(job)) + b.step.Milliseconds()
 			} else if job.Start <= now {
 				list.Jobs = append(list.Jobs, b.lineOf(job))
+				if b.dates && b.log.state.Job(job.ID) == nil {
+					list.Notes.Began[job.ID] = b.dateOf(job.Start)
+				}
 			}
 		}
 		for id := range list.Notes.Ended {
@@ -305,7 +318,7 @@ func (b *billingRun) lineOf(job scenario.Job) state.ListedJob {
 }
 
 func (b *billingRun) dateOf(at time.Duration) int64 {
-	return firstWallTime.Add(time.Duration(b.zero) + at).UnixMilli()
+	return firstWallTime.Add(b.later + time.Duration(b.zero) + at).UnixMilli()
 }
 
 // drawDiskFaults damages one root's file twice, and may cut the power of all.
@@ -378,6 +391,9 @@ func (b *billingRun) readBills() (usage joblog.Usage, answered bool) {
 		}
 		runs, _ := c.Runs(job.ID) // Usage has just read the file
 		for _, r := range runs {
+			if billing.IsMonthsEnd(r.Ended) && b.log.state.Runs.LastList.At <= r.Ended {
+				continue // the roots take it to run on, and only the next list can show that its end notice was lost
+			}
 			b.checkBill(job, r)
 		}
 		for key := range b.read {
@@ -404,11 +420,14 @@ func (b *billingRun) checkBill(job scenario.Job, saved billing.Record) {
 		ended, owed = r.Ended-r.Sums.Gap/int64(r.Nodes), b.joules(job.Nodes, r.Started, b.dateOf(endOf(job)))
 	}
 	switch b.read[saved.Key] = saved; {
+	case r.Lasted == 0 && billing.IsMonthsEnd(r.Started) && r.Sums.Joules == 0: // the job turned out not to have run on
 	case r.Started < b.dateOf(job.Start) || ended > b.dateOf(endOf(job)) && !r.EndGuessed || r.Lasted > r.Ended-r.Started:
 		b.fail("bill", "a run from %d to %d has the record %+v", b.dateOf(job.Start), b.dateOf(endOf(job)), r)
+	case b.step == 0 && billing.LastMonthsEnd(r.Ended) > r.Started:
+		b.fail("bill", "a record spans a month's end: %+v", r)
 	case billed > owed+allowed:
 		b.fail("bill", "%.0f J were drawn, and more are billed: %+v", owed, r)
-	case billed < drawn-allowed-float64(power.Watts(r.Sums.Gap)*sheet.Max)/1000:
+	case billed < drawn-allowed-float64(power.Watts(r.Sums.Gap+r.Shared)*sheet.Max)/1000: // checkAgainstSchedule knows the shares
 		b.fail("bill", "%.0f J were drawn, and its gap does not explain the bill: %+v", drawn, r)
 	case earlier.Number != 0 && !reflect.DeepEqual(earlier, saved) && !mayReplace(saved, earlier):
 		b.fail("bill", "%+v was read, and is now %+v", earlier, r)

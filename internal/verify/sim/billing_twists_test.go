@@ -148,6 +148,7 @@ func (b *billingRun) restoreFrom(snapshot, records []byte, kept bool) {
 	b.note("a backup is restored, and the files are kept is %v", kept)
 	b.genesis.Backup, b.genesis.Cap, b.genesis.Epoch = snapshot, cmp.Or(b.log.state.Cap, b.genesis.Cap), max(uint64(b.wallTime().Unix()), b.genesis.Epoch+1)
 	b.after(0, func() { b.once(func() bool { return b.log.state.Epoch == b.genesis.Epoch }, b.endLostTime) })
+	b.noteRestore(kept)
 	if clear(b.started); !kept {
 		clear(b.read)
 	}

@@ -42,4 +42,4 @@ func (c *localClock) setDrift(now clock.Time, drift float64) {
 var firstWallTime = time.Date(2027, time.March, 28, 0, 59, 0, 0, time.UTC)
 
 // wallTime returns the true time of day.
-func (w *world) wallTime() time.Time { return firstWallTime.Add(time.Duration(w.now)) }
+func (w *world) wallTime() time.Time { return firstWallTime.Add(w.later + time.Duration(w.now)) }

@@ -58,7 +58,8 @@ type observer interface {
 
 // universe is the time and the network of one run. It is not safe for concurrent use, but runs share nothing.
 type universe struct {
-	now   clock.Time // true time
+	now   clock.Time    // true time
+	later time.Duration // than firstWallTime, at the start
 	queue queue
 	rng   *rand.Rand
 	network

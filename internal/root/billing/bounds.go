@@ -1,0 +1,111 @@
+package billing
+
+import (
+	"cmp"
+	"time"
+)
+
+// A flood of notices must not fill memory, so the book forgets. This file says when. Whatever a bound leaves unknown is a gap, and goes through giveUp.
+
+const (
+	// Ended runs may weigh usualWeight, which is about 10,000 small ones. Past it the oldest are forgotten early, though not within
+	// leastMemory. Past mostWeight, which has room for all the jobs that a cluster takes, even those go that wait for their counts.
+	usualWeight, mostWeight = 120_000, 720_000
+
+	// leastMemory is for the counts and dates of jobs that end together, as at a month's end. A run's neighbours need it for theirs too.
+	leastMemory = 5 * time.Minute
+)
+
+// room replaces usualWeight and mostWeight, unless it is zero.
+type room struct{ usual, most int }
+
+// IsFlooded reports whether the book holds more ended runs than usual, since many have just ended.
+func (b *Book) IsFlooded() bool { return b.weight > cmp.Or(b.room.usual, usualWeight) }
+
+func (b *Book) isFull() bool { return b.weight > cmp.Or(b.room.most, mostWeight) }
+
+// Bound is one that can cost a bill some of its measurements.
+type Bound uint8
+
+// The bounds. Their values are stored on disk.
+const (
+	TooManyEnds    Bound = iota + 1 // runs were forgotten before they were counted, or there were too many to look through
+	TooManyChanges                  // a run's oldest nodes or stakes were forgotten before all that time was counted
+	TooManyMisses                   // a run's nodes have left too many questions open
+)
+
+// Shortfall says that a bound has left a gap in some bill.
+type Shortfall struct {
+	Bound Bound
+	Date  int64
+}
+
+func (b *Book) giveUp(bound Bound) {
+	if b.Format7 {
+		b.Shortfall = Shortfall{bound, b.DateOf(b.Now)}
+	}
+}
+
+// forgetOldest takes out the ended runs whose time is up, or for which there is no room.
+func (b *Book) forgetOldest() {
+	for len(b.ended) > 0 && !b.mustKeep(b.ended[0]) {
+		if r := b.ended[0]; !b.IsFlooded() && b.mayRunOn(r) {
+			b.keepLonger(r)
+		} else {
+			b.forget(r)
+		}
+	}
+}
+
+func (b *Book) mustKeep(r *Run) bool {
+	age := time.Duration(b.Now-r.Closed) * time.Millisecond
+	needed := b.Format7 && (age < leastMemory || b.mayBeRevivedAgain(r))
+	return age < Memory && !b.isFull() && (!b.IsFlooded() || r.Stale != 0 || needed)
+}
+
+// mayBeRevivedAgain reports whether the roots' files still offer the copy from which a run was made.
+func (b *Book) mayBeRevivedAgain(r *Run) bool { return r.CopiedAt != 0 && b.Inheriting() }
+
+func (b *Book) forget(r *Run) {
+	if b.Format7 && b.isFull() && (len(r.Owed) > 0 || !r.Disturbed.empty() || r.Outranked || b.mayRunOn(r)) {
+		b.giveUp(TooManyEnds)
+		b.Unsettled = max(b.Unsettled, r.Until)
+	}
+	b.ForgotRevived = b.ForgotRevived || b.Format7 && b.mayBeRevivedAgain(r)
+	b.save(r)
+	b.remove(r)
+	b.forgotten = append(b.forgotten, r)
+	b.ForgottenUntil = max(b.ForgottenUntil, r.Until)
+	b.KnownSince, b.Forgotten = max(b.KnownSince, r.Until), max(b.Forgotten, r.Saved.Number)
+}
+
+// isSpare reports whether a run may lose the oldest of that many stays or stakings, which lasted until some time. Dates can still change recent ones.
+func (b *Book) isSpare(count int, until int64) bool {
+	return count > maxDatedStays || count > maxStays && (!b.Format7 || until < b.Now-lateStakes)
+}
+
+// boundStays follows a new stay.
+func (b *Book) boundStays(r *Run) {
+	for len(r.Stays) > 1 && b.isSpare(len(r.Stays), r.Stays[1].Until) {
+		if r.foldOldest(); !b.Format7 {
+			return
+		}
+	}
+}
+
+// blurred returns where two runs with stakes may have shared nodes, in a way that the book has forgotten. Neither is charged there again.
+func blurred(r, other *Run) (parts []Count) {
+	if !r.mayShareWith(other) {
+		return nil
+	}
+	until := max(r.Blurred, other.Blurred)
+	for _, s := range other.Stays {
+		if s.Folded == 0 {
+			s.Until = min(s.Until, until)
+		}
+		if !s.empty() {
+			parts = append(parts, Count{Region: s.Region, GivenUp: TooManyChanges})
+		}
+	}
+	return parts
+}

@@ -1,0 +1,138 @@
+package billing
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"wattlease/internal/base/ranges"
+)
+
+func TestRunsThatEndTogetherAreKeptUntilTheyAreCounted(t *testing.T) {
+	w := newWorld(t)
+	w.book.room = room{usual: 50, most: 1000}
+	var jobs []Key
+	for i := range uint32(40) {
+		jobs = append(jobs, w.share(Key{fmt.Sprint(i), w.date()}, ranges.Of(1+i/2), Stake{CPUs: 1}))
+	}
+	w.silent = ranges.Set{1, 21}
+	w.pass(4000)
+	w.endAll(jobs...)
+	w.silent = nil
+	w.pass(10_000)
+	for i, job := range jobs {
+		w.wantBill(job, 3000*int64(1+i/2), 4000, 0)
+	}
+	w.pass(leastMemory.Milliseconds())
+	if w.entry(func() {}); w.book.IsFlooded() || w.book.Shortfall.Bound != 0 {
+		t.Errorf("the book weighs %d, and has given up %+v", w.book.weight, w.book.Shortfall)
+	}
+}
+
+func TestARevivedRunIsNotRevivedAgainOnceItIsForgotten(t *testing.T) {
+	for _, most := range []int{1000, 100} {
+		w := newWorld(t)
+		backup := copied(w.book.Image())
+		for node := range uint32(20) {
+			w.start(fmt.Sprint(node), node+1, node+1)
+		}
+		w.pass(10_000)
+		var files []Inheritance
+		for _, r := range w.book.AllRuns() {
+			files = append(files, w.book.Bequest(r))
+		}
+		w.book = new(Book)
+		w.book.Load(backup)
+		w.elect()
+		w.book.room = room{usual: 50, most: most}
+		w.entry(func() { w.book.Recover(2, noon, 0) })
+		for range 3 {
+			w.collector.Inherit(files, func(string) ranges.Set { return ranges.Set{1, 21} })
+			w.pass(leastMemory.Milliseconds())
+		}
+		if revived := w.book.LastRun; revived != 20 || (len(w.book.ended) == 20) != (most == 1000) {
+			t.Errorf("with room for %d, %d runs were revived, and %d are kept", most, revived, len(w.book.ended))
+		}
+	}
+}
+
+func TestANeighbourNeverPaysByStakesThatWereForgotten(t *testing.T) {
+	for changes, exact := range map[int64]bool{2 * maxStays: true, 2 * maxDatedStays: false} {
+		w := newWorld(t)
+		w.silent = ranges.Of(1)
+		neighbour, busy := w.startSharing("neighbour", Stake{GPUs: 1}), w.startSharing("busy", Stake{GPUs: 7})
+		w.pass(20_000) // 30 kJ
+		for i := range changes {
+			w.share(busy, ranges.Of(1), Stake{GPUs: 1, CPUs: i})
+			w.pass(1000)
+		}
+		w.silent = nil
+		w.elect()
+		w.endAll(neighbour, busy)
+		w.pass(60_000)
+		got, owed := w.last(neighbour).Sums, 30_000/8+changes*1500/2
+		if got.Joules > owed+1 || got.Joules+got.Gap < owed-1 || (got.Gap == 0) != exact || (w.book.Shortfall.Bound == TooManyChanges) == exact {
+			t.Errorf("after %d changes it owes %d J and has %+v, and the book has given up %+v", changes, owed, got, w.book.Shortfall)
+		}
+	}
+}
+
+// Jobs with stakes come and go over a month's end, and are told of late. The book has room for only a few.
+func TestWithTinyBoundsABillIsRightOrHasAGapThatIsExplained(t *testing.T) {
+	type job struct {
+		Period
+		node uint32
+		gpus int64
+	}
+	for seed := range uint64(150) {
+		w, rng := newWorld(t), rand.New(rand.NewPCG(seed, 7))
+		w.clock.Stepped = LastMonthsEnd(noon) - noon - 100*rng.Int64N(400)
+		w.entry(func() {})
+		w.book.LastStep, w.book.room = step{}, []room{{}, {30, 10_000}, {30, 60}}[seed%3]
+		jobs, began := make([]job, 12), w.clock.Now
+		for i := range jobs {
+			from := began + 100*rng.Int64N(200)
+			jobs[i] = job{Period{from, from + 100 + 100*rng.Int64N(200)}, 1 + rng.Uint32N(3), 1 + rng.Int64N(4)}
+		}
+		lateBy := func(i int) int64 { return int64(i%3) * 3000 }
+		for w.clock.Now < began+50_000 {
+			w.silent = ranges.Of(uint32(w.clock.Now / 7000 % 6))
+			for i, j := range jobs {
+				key := Key{fmt.Sprint(i), j.From + w.clock.Stepped}
+				if w.clock.Now == j.From+lateBy(i) {
+					w.share(key, ranges.Of(j.node), Stake{GPUs: j.gpus})
+				} else if w.clock.Now == j.Until+lateBy(i) {
+					w.end(key, lateBy(i), Noticed)
+				}
+			}
+			w.pass(100)
+		}
+		w.silent = nil
+		w.pass(40_000)
+		month := LastMonthsEnd(w.date()) - w.clock.Stepped
+		for i, j := range jobs {
+			for _, p := range []Period{j.within(Period{0, month}), j.within(Period{month, Forever})} {
+				var owed float64
+				for at := p.From; at < p.Until; at += 100 {
+					var all int64
+					for _, other := range jobs {
+						if other.node == j.node && other.Overlaps(Period{at, at + 100}) {
+							all += other.gpus
+						}
+					}
+					owed += float64(joules(j.node, Period{at, at + 100})*j.gpus) / float64(all)
+				}
+				if p.Length() == 0 {
+					continue
+				}
+				got := w.last(Key{fmt.Sprint(i), p.From + w.clock.Stepped})
+				paid, mostInGap := float64(got.Sums.Joules), float64(got.Sums.Gap*2*int64(j.node))
+				explained := got.Sums.Gap == 0 || w.book.Shortfall.Bound == TooManyEnds
+				settled := w.book.Shortfall.Bound == 0
+				if got.Lasted != p.Length() || !explained || settled && (paid > 1.01*owed+5 || paid+mostInGap < 0.99*owed-5) {
+					t.Fatalf("with seed %d, job %d owes %.0f J for %v, and has %+v", seed, i, owed, p, got)
+				}
+			}
+		}
+	}
+}
