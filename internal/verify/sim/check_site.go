@@ -28,6 +28,9 @@ type siteChecker struct {
 
 	foundFloors power.Watts // what halls have told of floors beyond their bases, since the cap was last in force
 	inDoubt     bool        // the site was recovering at the last check, or had yet to account for a hall
+
+	loads       watchedLoads // the site's own
+	loadsResume clock.Time   // no load is checked before, after a recovery
 }
 
 // watchedHall is what the site's checker knows of one hall.
@@ -48,6 +51,11 @@ type watchedHall struct {
 	joinsWith power.Watts // what it then allowed
 	announced bool        // the site has heard of that joining
 	reserved  power.Watts // by the site, after the site's last entry
+
+	loads     watchedLoads
+	joined    clock.Time  // since when the site's promises cover its loads; 0 while they do not
+	apart     clock.Time  // when it and the site could last not agree on anything
+	everFound power.Watts // all floors that it has found
 }
 
 // onCommit is an observer of entries alone.
@@ -75,15 +83,15 @@ func (h *watchedHall) followMessage(to *process, m wire.Message) {
 }
 
 func newSiteChecker(site *world, halls []*watchedHall) *siteChecker {
-	c := &siteChecker{world: site, halls: halls}
+	c := &siteChecker{world: site, halls: halls, loads: watchedLoads{}}
 	site.observers, site.afterStep = append(site.observers, onCommit(c.committed)), c.check
 	for _, h := range halls {
-		h.observers = append(h.observers, onReceipt{h.followEntry, h.followMessage})
+		h.observers, h.loads = append(h.observers, onReceipt{h.followEntry, h.followMessage}), watchedLoads{}
 	}
 	return c
 }
 
-func (h *watchedHall) followEntry(command state.Command, _ state.Result) {
+func (h *watchedHall) followEntry(command state.Command, result state.Result) {
 	s := h.log.state
 	if r := command.Request; s.Tie != nil || command.Genesis != nil || r != nil && r.Kind == state.SetCap {
 		h.left = wire.HallID{}
@@ -98,10 +106,11 @@ func (h *watchedHall) followEntry(command state.Command, _ state.Result) {
 	}
 	u := command.Update
 	if mayFind := command.Genesis != nil && s.Recovering || u != nil && len(u.Heard)+len(u.Overheard) > 0; mayFind && s.Floors() > h.floors {
-		h.found, h.foundAt = h.found+s.Floors()-h.floors, h.now
+		h.found, h.foundAt, h.everFound = h.found+s.Floors()-h.floors, h.now, h.everFound+s.Floors()-h.floors
 	}
 	h.floors = s.Floors()
 	h.followJoining(command)
+	h.followLoads(command, result)
 }
 
 func (h *watchedHall) followJoining(command state.Command) {
@@ -140,6 +149,7 @@ func (c *siteChecker) committed(command state.Command, result state.Result) {
 	if !s.Created() {
 		return
 	}
+	c.loads.follow(c.world, command, result)
 	save := func(revision uint64) {
 		c.cap.saved = append(c.cap.saved, savedLimit{limit: s.Cap, revision: revision, at: c.now})
 		c.after(loweringLimit, func() { c.changed = true })
@@ -248,6 +258,7 @@ func (c *siteChecker) check() {
 	settle := c.sumHalls()
 	c.waitOutDoubts(settle)
 	c.cap.waitForRoom(c.world, settle, func() { c.changed = true })
+	c.checkLoads(settle)
 	forSettings, forBounds := c.cap.inForce(c.now, loweringLimit), c.cap.inForce(c.now, loweringLimit+settle)
 	switch held := c.state.Floors() + c.state.Held(); {
 	case c.cap.settings > forSettings:

@@ -84,6 +84,7 @@ func (s *siteStorm) keepRepairingSite() {
 			s.ask(state.Request{Kind: kind})
 		}
 	}
+	s.removeLoads()
 	lowest := site.LowestCap()
 	for _, h := range s.halls {
 		if !h.log.state.Created() || h.unanswered() {

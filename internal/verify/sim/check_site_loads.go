@@ -1,0 +1,127 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"wattlease/internal/base/clock"
+	"wattlease/internal/base/power"
+	"wattlease/internal/root/offers"
+	"wattlease/internal/root/state"
+)
+
+// The loads of a site and of its halls are on one feed with the nodes. The checker takes them from the requests, and from no sum of the product.
+
+// watchedLoads are one cluster's readings, by load and oldest first.
+type watchedLoads map[string][]watchedReading
+
+type watchedReading struct {
+	watts    power.Watts
+	revision uint64
+	saved    clock.Time
+	enforced bool
+}
+
+// follow takes each entry. A recovery may have lost any reading.
+func (loads watchedLoads) follow(w *world, command state.Command, result state.Result) {
+	s, r := w.log.state, command.Request
+	switch {
+	case command.Genesis != nil:
+		clear(loads)
+	case r == nil || result != state.Result{Revision: s.Revision}:
+	case r.Kind == state.SetLoad:
+		loads[r.Name] = append(loads[r.Name], watchedReading{watts: r.Watts, revision: s.Revision, saved: w.now})
+	case r.Kind == state.RemoveLoad:
+		delete(loads, r.Name)
+	}
+	for _, readings := range loads {
+		for i := range readings {
+			readings[i].enforced = readings[i].enforced || s.Enforced(readings[i].revision)
+		}
+	}
+}
+
+// sum adds up the last readings that count. One that is lower than those counts at once.
+func (loads watchedLoads) sum(counts func(watchedReading) bool) (sum power.Watts) {
+	for _, readings := range loads {
+		var watts power.Watts
+		for _, r := range readings {
+			if counts(r) || r.watts < watts {
+				watts = r.watts
+			}
+		}
+		sum += watts
+	}
+	return sum
+}
+
+// followLoads lets a hall's loads count from the moment that its joining is enforced, and until it has left and is given another cap.
+func (h *watchedHall) followLoads(command state.Command, result state.Result) {
+	h.loads.follow(h.world, command, result)
+	joins := func(p state.Pending) bool { return p.Kind == state.JoinSite }
+	switch s := h.log.state; {
+	case h.settled.Serial == 0 && h.left.Serial == 0:
+		h.joined = 0
+	case h.joined == 0 && s.Tie != nil && !s.Tie.Leaving && !slices.ContainsFunc(s.Pending, joins):
+		h.joined = h.now
+	}
+}
+
+// checkLoads holds all nodes and loads together to the site's cap.
+func (c *siteChecker) checkLoads(settle time.Duration) {
+	unknown := func(h *watchedHall) bool { return h.place().Serial != 0 && c.record(h) == nil }
+	if c.inDoubt || slices.ContainsFunc(c.halls, unknown) {
+		c.loadsResume = c.now.Add(loweringLimit + settle)
+	}
+	if c.now >= c.loadsResume {
+		c.checkEnforcedLoads()
+		c.checkOverdueLoads(loweringLimit + settle)
+	}
+}
+
+// checkEnforcedLoads demands that a reading has room from the moment that it is called enforced. Only floors that nobody had registered may take that.
+func (c *siteChecker) checkEnforcedLoads() {
+	enforced := func(r watchedReading) bool { return r.enforced }
+	loads, found := c.loads.sum(enforced), power.Watts(0)
+	for _, h := range c.halls {
+		if c.record(h) != nil && h.joined != 0 {
+			loads += h.loads.sum(enforced)
+		}
+		found += h.everFound
+	}
+	if limit := c.cap.forLedger(); loads > 0 && c.cap.settings+loads > limit+found {
+		c.fail("cap_change", "loads of %d W are called enforced, but the site's settings may sum to %d W with %d W in force", loads, c.cap.settings, limit)
+	}
+}
+
+// checkOverdueLoads demands that cuts make room for each reading in time, as far as any can.
+func (c *siteChecker) checkOverdueLoads(grace time.Duration) {
+	overdue := func(r watchedReading) bool { return c.now >= r.saved.Add(grace) }
+	loads, least := c.loads.sum(overdue), power.Watts(0)
+	for _, h := range c.halls {
+		e := c.record(h)
+		if e == nil {
+			continue
+		}
+		var own power.Watts
+		if h.joined != 0 && c.now >= h.joined.Add(grace) {
+			own = h.loads.sum(overdue)
+		}
+		base, uncut := e.Hall.Floors(), max(h.theCap().least(c.now.Add(-grace)), h.outOfReach())
+		if c.now.Sub(h.offered) > offers.Silence || h.hasStalledDisk() || c.hasStalledDisk() {
+			h.apart = c.now
+		}
+		if c.now < h.apart.Add(grace) { // the site can neither learn of its loads, nor take back the room that it has given them
+			loads, least = loads+min(own, max(base-uncut, 0)), least+max(uncut, min(base, h.theCap().settings))
+		} else {
+			loads, least = loads+own, least+max(uncut, base-own)
+		}
+	}
+	if limit := c.cap.inForce(c.now, grace); loads > 0 && c.cap.settings+loads > limit && c.cap.settings > least {
+		c.fail("cap", "the site's settings may sum to %d W beside loads of %d W, with %d W in force; cuts could reach %d W", c.cap.settings, loads, limit, least)
+	}
+}
+
+func (w *world) hasStalledDisk() bool {
+	return slices.ContainsFunc(w.roots, func(r *rootProcess) bool { return r.stalls > 0 })
+}
