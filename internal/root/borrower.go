@@ -43,6 +43,8 @@ type borrower struct {
 	site     *wire.SiteCeiling // likewise
 	word     *wire.SiteWord    // likewise
 	siteMade uint64            // the site's RoomMade, as told with the word
+	credit   wire.Credit       // the newest that the site has told
+	awaited  awaitedLoads
 	census   state.Census
 	censusAt uint64 // the state's Changed
 
@@ -176,7 +178,7 @@ func (b *borrower) awaitsFirstLoan() bool {
 // have, so one that has joined, and raises no floor, does not wait for a first watt. The site counts those devices by its terms.
 func (b *borrower) hasRoomForDistrust() bool {
 	s, loan := b.leader.state, b.loan.Offered()
-	return s.DistrustFits(s.Tie.Base.Watts+loan) || loan == 0 && b.last.Terms.Joining == 0 && !s.Tie.Leaving && !s.FloorsWait()
+	return s.DistrustFits(s.BaseRoom(state.Now).Beside(0)+loan) || loan == 0 && b.last.Terms.Joining == 0 && !s.Tie.Leaving && !s.FloorsWait()
 }
 
 // update returns what the next entry should say of the site, or nil.
@@ -195,12 +197,12 @@ func (b *borrower) update() *state.TieUpdate {
 		u.Linger = &linger
 	}
 	if s.AwaitsFit() && b.fitted != s.Revision && b.loan.Fits() && b.hasRoomForDistrust() {
-		u.Fit = new(s.Spare())
+		u.Fit = new(s.AboveFloors())
 	}
 	if b.roots.Replaces(s.Tie.Listed) {
 		u.Roots = new(b.roots)
 	}
-	u.Told, u.RoomMade = b.newWord(), b.roomMade()
+	u.Told, u.Credit, u.RoomMade = b.newWord(), b.newCredit(), b.roomMade()
 	next := s.Tie.After(&u, s.Revision)
 	repeated := state.TieUpdate{Joined: u.Joined, Base: u.Base, Awaited: u.Awaited, Heard: u.Heard} // these are news only if they change the tie
 	if u == repeated && next.Base == s.Tie.Base && next.Awaited == s.Tie.Awaited && next.Known == s.Tie.Known && next.Unanswered == s.Tie.Unanswered {
@@ -219,7 +221,7 @@ func (b *borrower) applied(u *state.TieUpdate) {
 	}
 	b.leader.due = b.leader.passed // a new base must be divided before the kernel fits the offers to it
 
-	if s := b.leader.state; u.Fit != nil && *u.Fit <= s.Spare() { // or the same entry has left less room, and the word must be given again
+	if s := b.leader.state; u.Fit != nil && *u.Fit <= s.AboveFloors() { // or the same entry has left less room, and the word must be given again
 		b.fitted = s.Revision
 	}
 }
@@ -306,7 +308,7 @@ func (b *borrower) describe(m *wire.HallPing) {
 	m.Simulated, m.HasReal = uint32(b.leader.state.SimulatedCount()), b.leader.state.HasReal
 	m.Untold, m.Slowest = uint32(b.leader.state.MayBeRealCount()), b.census.Slowest
 	m.Leader, m.Doubt, m.Usable, m.AsksCeiling = b.session(), b.census.Doubt, b.usable, true
-	m.Loads, m.Revision = b.leader.state.Schedule.LoadsForSite(), b.leader.state.Revision
+	b.describeLoads(m)
 	tie := b.leader.state.Tie
 	m.Roots, m.Joining = b.leader.root.config.Roots(), tie.Unanswered || tie.Joining && !tie.Parted
 	m.Declared, m.Few, m.Lesser = tie.Declared, tie.Linger.Few, tie.Linger.Lesser

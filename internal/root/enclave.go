@@ -72,7 +72,7 @@ type tenure struct {
 	hall       HallView
 	ping       wire.HallPing // the last from its leader
 	pinged     clock.Time    // when that came
-	room       roomForLoads
+	raise      creditRaise
 	rival      rival
 }
 

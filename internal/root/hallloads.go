@@ -3,93 +3,171 @@ package root
 import (
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
+	"wattlease/internal/protocol/ledger"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/offers"
 	"wattlease/internal/root/state"
 )
+
+// A site's leader logs what its halls say of their loads, and decides what each is credited with. state/credits.go keeps that safe.
 
 // changedHallLoads returns what a site's next entry should say of its halls' own loads.
 func (l *leader) changedHallLoads(now clock.Time) (changed []state.HallLoads) {
 	if !l.state.IsSite || l.state.Format() < state.Format6 {
 		return nil
 	}
-	sc := &l.state.Schedule
-	for _, load := range sc.Loads {
+	s := l.state
+	for _, load := range s.Schedule.Loads {
 		if hall, isSum := load.Hall(); isSum && l.byName[hall] == nil {
 			changed = append(changed, state.HallLoads{Hall: hall})
 		}
 	}
+	var due map[*enclave]power.Watts
 	for _, e := range l.enclaves {
-		saved := sc.LoadsOf(e.Name)
-		if loads := e.loads(now, saved); loads != saved {
-			changed = append(changed, state.HallLoads{Hall: e.Name, Loads: loads})
+		saved, credit := s.Schedule.LoadsOf(e.Name), s.CreditOf(e.Name)
+		next := state.HallLoads{Hall: e.Name, Loads: e.loads(now)}
+		if s.Format() >= state.Format7 && !e.Hall.Outside() {
+			if due == nil && next.WhenSilent > 0 {
+				due = l.dueCredits(now, countedLoads)
+			}
+			next.Credit = e.nextCredit(credit, due[e])
+		}
+		if next.Loads != saved || next.Credit != (state.CreditUpdate{Watts: credit.Published.Watts, Held: credit.Held}) || s.IsOutdated(credit) {
+			changed = append(changed, next)
 		}
 	}
 	return changed
 }
 
 // loads returns what a hall's loads must count for.
-func (e *enclave) loads(now clock.Time, saved wire.Loads) wire.Loads {
+func (e *enclave) loads(now clock.Time) wire.Loads {
 	if e.Hall.Outside() { // its own cap holds its nodes and its loads within its base
 		return wire.Loads{}
 	}
-	loads := saved
-	if e.tenure.ping.Serial != 0 {
-		loads = e.tenure.ping.Loads
+	loads := e.tenure.ping.Loads
+	if e.tenure.ping.Serial == 0 {
+		loads = e.leader.state.Schedule.LoadsOf(e.Name)
 	}
-	// A hall applies a fallback 10 s ahead, which leaves time for this wait and for a lowering.
-	if now.Sub(max(e.tenure.pinged, e.tenure.offered, e.leader.elected)) > offers.GiveUpAfter {
+	if e.sendsNoPings(now) {
 		loads.Counted = loads.WhenSilent
 	}
 	return loads
 }
 
-// roomForLoads follows one ping's loads at a time, until they are saved, the site's ledger fits them, and the sensors agree.
-type roomForLoads struct {
-	made uint64 // the hall's revision in the last ping that got that far
-
-	revision uint64      // the hall's, in the ping that is followed; 0 for none
-	loads    power.Watts // in that ping
-	saved    bool
-	ceiling  power.Watts // the site's, once they were saved
-	fits     bool
-	fall     uint64 // the site's revision that the sensors must confirm, once the ledger fits
+// sendsNoPings reports whether a hall's loads may have gone to their fallbacks unheard. A hall applies one 10 s ahead, which leaves time for this wait and for a lowering.
+func (e *enclave) sendsNoPings(now clock.Time) bool {
+	return now.Sub(max(e.tenure.pinged, e.tenure.offered, e.leader.elected)) > offers.GiveUpAfter
 }
 
-// followRoom returns the hall's revision up to which the site has made room for its loads. The hall finds room for unfit itself.
-func (e *enclave) followRoom(unfit power.Watts) uint64 {
-	s, ping, r := e.leader.state, &e.tenure.ping, &e.tenure.room
-	if e.Hall.Outside() || s.Format() < state.Format6 { // the site does not count them
-		return ping.Revision
-	}
-	if r.revision == 0 {
-		r.revision, r.loads = ping.Revision, ping.Loads.Counted
-	}
-	if !r.saved && s.Schedule.LoadsOf(e.Name).Counted >= min(r.loads, ping.Loads.Counted) {
-		r.saved, r.ceiling = true, s.Ceiling()
-	}
-	if r.saved && !r.fits && s.Holds(max(r.ceiling, s.Ceiling()+unfit)) {
-		r.fits, r.fall = true, s.LastFall()
-	}
-	if r.fits && s.Confirmed() >= r.fall {
-		*r = roomForLoads{made: r.revision}
-	}
-	return r.made
+// unpayable returns how much of some loads would not fit a hall's base, with all its nodes at their floors.
+func (e *enclave) unpayable(loads power.Watts) power.Watts {
+	h := e.Hall
+	return max(loads-max(min(h.Base, h.Reserved)-h.Terms.Floors-h.Terms.Untested, 0), 0)
 }
 
-// roomMade returns the revision up to which there is room for the hall's loads, if the log waits for that word, or else 0.
-func (b *borrower) roomMade() uint64 {
-	s, made := b.leader.state, b.siteMade
-	if !s.AwaitsRoomAtSite() {
-		return 0
+func countedLoads(l wire.Loads) power.Watts { return l.Counted }
+func silentLoads(l wire.Loads) power.Watts  { return l.WhenSilent }
+
+// creditClaim is a hall's claim on the room above the bases, in the order in which its parts are met.
+type creditClaim struct {
+	hall   *enclave
+	size   power.Watts
+	kept   power.Watts // the hall is out of reach, so its credit cannot be lowered
+	needed power.Watts // its own nodes cannot give that
+	rest   power.Watts
+}
+
+// dueCredits divides the room above the bases among loads of some size. What a hall can pay itself is credited only as far as
+// it fits every saved limit and fallback, since the hall may be cut off when those come.
+func (l *leader) dueCredits(now clock.Time, size func(wire.Loads) power.Watts) map[*enclave]power.Watts {
+	s, due := l.state, map[*enclave]power.Watts{}
+	var claims []*creditClaim
+	for _, e := range l.enclaves {
+		loads := e.loads(now)
+		c := &creditClaim{hall: e, size: size(loads)}
+		c.needed = e.unpayable(c.size)
+		switch {
+		case s.Schedule.MeterSeesHalls():
+			due[e] = loads.WhenSilent
+			continue
+		case e.sendsNoPings(now) || e.tenure.hall.Alone:
+			c.kept = s.CreditOf(e.Name).Held
+			c.needed = max(c.needed-c.kept, 0)
+		default:
+			c.rest = c.size - c.needed
+		}
+		claims = append(claims, c)
 	}
-	b.followWord()
-	alone := b.loan.Stage() == offers.Alone
-	if alone { // it takes what the site does not count off its own nodes
-		made = s.Revision
+	taken := l.books.Cap().Stuck.Sum()
+	meet := func(part func(*creditClaim) *power.Watts, room power.Watts) {
+		ledger.ScaleAll(claims, part, max(room-taken, 0))
+		for _, c := range claims {
+			due[c.hall], taken = min(due[c.hall]+*part(c), c.size), taken+*part(c)
+		}
 	}
-	if made <= s.Tie.RoomMade || (alone || b.word.Unfit > 0) && !b.loan.Fits() {
-		return 0
+	meet(func(c *creditClaim) *power.Watts { return &c.kept }, power.Max)
+	meet(func(c *creditClaim) *power.Watts { return &c.needed }, s.RoomForHallsLoads(state.Now))
+	meet(func(c *creditClaim) *power.Watts { return &c.rest }, s.RoomForHallsLoads(state.Worst))
+	return due
+}
+
+// creditRaise is one that has room in the ledger, and waits for the sensors to show the cuts that made it.
+type creditRaise struct {
+	watts power.Watts
+	fall  uint64 // the site's revision that they must confirm
+}
+
+// nextCredit moves a hall's credit towards what is due.
+func (e *enclave) nextCredit(c state.LoadCredit, due power.Watts) state.CreditUpdate {
+	s, ping, raise := e.leader.state, &e.tenure.ping, &e.tenure.raise
+	next := state.CreditUpdate{Watts: c.Published.Watts, Held: c.Held}
+	isOld := ping.Serial != 0 && !ping.KeepsCredit // it acknowledges nothing
+	acknowledged := ping.Credit.Version == c.Published.Version || isOld
+	if acknowledged {
+		next.Held = min(c.Held, max(ping.Unpaid, next.Watts))
+	} else { // which is news only after a recovery or an upgrade
+		next.Held = max(c.Held, ping.Credit.Watts)
 	}
-	return made
+	fits := min(due, max(c.Held+s.RoomForCredits(), next.Watts))
+	switch {
+	case !c.Published.IsKept(): // the hall has been going by what was due
+		next.Watts = fits
+	case fits <= next.Watts:
+		if *raise = (creditRaise{}); acknowledged { // or one that keeps falling would never be freed
+			next.Watts = fits
+		}
+	default:
+		if raise.watts == 0 {
+			*raise = creditRaise{fits, s.LastFall()}
+		}
+		if s.Confirmed() >= raise.fall {
+			next.Watts, *raise = max(min(raise.watts, fits), next.Watts), creditRaise{}
+		}
+	}
+	return next
+}
+
+// tellOfLoads completes the answer to a ping of the hall.
+func (e *enclave) tellOfLoads(now clock.Time, ping *wire.HallPing, told *wire.CeilingForHall) {
+	l, s := e.leader, e.leader.state
+	credit, counted := s.CreditOf(e.Name).Published, ping.Loads.Counted
+	var due power.Watts
+	if ping.Loads.WhenSilent > 0 {
+		due = l.dueCredits(now, countedLoads)[e]
+	}
+	if credit.IsKept() && ping.KeepsCredit {
+		if told.Credit, told.Unfit = credit, max(counted-due, 0); ping.Loads.WhenSilent > 0 {
+			told.Counts = l.dueCredits(now, silentLoads)[e]
+		}
+		return
+	}
+	// One side still follows the rules of 0.6.0, so the hall takes this word for its credit.
+	made := true
+	if !credit.IsKept() {
+		credit.Watts, made = due, s.Schedule.LoadsOf(e.Name).Counted >= counted && s.Holds(max(s.Ceiling(), s.Floors()))
+	}
+	told.Counts, told.Unfit = credit.Watts, max(counted-credit.Watts, 0)
+	if made && credit.Watts >= e.unpayable(counted) || e.Hall.Outside() {
+		told.RoomMade = ping.Revision
+	}
 }

@@ -220,9 +220,9 @@ func (r *Root) answerPing(now clock.Time, from netip.AddrPort, m *wire.HallPing)
 	}
 	r.out.Send(from, &pong)
 	if m.AsksCeiling && r.leader != nil {
-		told := wire.CeilingForHall{HallID: m.HallID, SiteCeiling: siteCeiling(&r.state.Machine), SiteWord: siteWord(r.state, m.Hall)}
-		if e := r.leader.byName[m.Hall]; e != nil && e.Hall.Serial == m.Serial && e.Manager == m.Leader {
-			told.RoomMade = e.followRoom(told.Unfit)
+		told := wire.CeilingForHall{HallID: m.HallID, SiteCeiling: siteCeiling(&r.state.Machine), SiteWord: wire.SiteWord{Falls: nextFall(&r.state.Machine)}}
+		if e := r.leader.byName[m.Hall]; e != nil && e.Hall.Serial == m.Serial {
+			e.tellOfLoads(now, m, &told)
 		}
 		r.out.Send(from, &told)
 	}
@@ -237,7 +237,7 @@ func (e *enclave) hearPing(now clock.Time, m *wire.HallPing, pong *wire.HallPong
 		}
 	case e.Fence != 0 && e.Manager == m.Leader:
 		if t := &e.tenure; m.Revision >= t.ping.Revision {
-			e.leader.news = e.leader.news || m.Loads != t.ping.Loads
+			e.leader.news = e.leader.news || m.Loads != t.ping.Loads || m.Credit != t.ping.Credit
 			t.ping, t.pinged = *m, now
 		}
 		e.leader.hearOfReal(m.HasReal)

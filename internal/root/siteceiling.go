@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"wattlease/internal/base/clock"
-	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/state"
 )
@@ -37,11 +36,9 @@ func siteCeiling(m *state.Machine) wire.SiteCeiling {
 	return told
 }
 
-// siteWord returns what a hall needs if it hears no more.
-func siteWord(m *state.State, hall string) wire.SiteWord {
+// nextFall returns the value for wire.SiteWord.
+func nextFall(m *state.Machine) (first int64) {
 	sc := &m.Schedule
-	var word wire.SiteWord
-	lowest := m.Gross()
 	for i := range sc.Limits {
 		l := &sc.Limits[i]
 		period, found := l.Next(sc.Window.From)
@@ -56,11 +53,9 @@ func siteWord(m *state.State, hall string) wire.SiteWord {
 			falls -= l.Ramp.Seconds(m.Cap - l.Watts)
 		}
 		falls = max(falls, 1)
-		word.Falls, lowest = min(cmp.Or(word.Falls, falls), falls), min(lowest, l.Watts)
+		first = min(cmp.Or(first, falls), falls)
 	}
-	word.Unfit = sc.Unfit(hall, m.Gross()-m.Floors(), func(l *state.Load) power.Watts { return l.Most(sc.Window) })
-	word.Counts = sc.LoadsOf(hall).WhenSilent - sc.Unfit(hall, lowest-m.Floors(), (*state.Load).WhenSilent)
-	return word
+	return first
 }
 
 // fewestComing shortens a list that no message would take. It first drops the limits that follow a lower one.
@@ -91,6 +86,10 @@ func (b *borrower) receiveCeiling(now clock.Time, from netip.AddrPort, m *wire.C
 		told := m.SiteCeiling
 		told.Coming, b.site = slices.Clone(told.Coming), &told
 		b.word, b.siteMade = new(m.SiteWord), m.RoomMade
+		if b.credit.Version.Less(m.Credit.Version) {
+			b.credit = m.Credit
+		}
+		b.leader.news = b.leader.news || b.newWord() != nil || b.newCredit().IsKept() || b.leader.state.AwaitsRoomAtSite()
 	}
 }
 
@@ -103,18 +102,12 @@ func (b *borrower) newWord() *wire.SiteWord {
 	return b.word
 }
 
-// followWord tells the loan what the site's last word means, with the site and without it.
+// followWord tells the loan what the site's last word means for a hall that loses it.
 func (b *borrower) followWord() {
 	const lead = 10 // seconds, as for the hall's own limits
 	s := b.leader.state
 	word := cmp.Or(b.word, s.Tie.Told)
-	if word == nil {
-		b.loan.Expect(false, 0, 0)
-		return
-	}
 	now, known := b.leader.root.Now()
 	soon := now.Until + lead + int64(s.Tie.Linger.Settle.Seconds())
-	if b.loan.Expect(word.Falls != 0 && (!known || word.Falls <= soon), max(s.Schedule.Loaded-word.Counts, 0), min(word.Unfit, s.Schedule.Loaded)) {
-		b.leader.due = b.leader.passed
-	}
+	b.loan.Expect(word != nil && word.Falls != 0 && (!known || word.Falls <= soon))
 }

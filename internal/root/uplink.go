@@ -30,7 +30,8 @@ const (
 // uplink is what one of a hall's roots knows of its own links to the site's.
 type uplink struct {
 	due      clock.Time
-	loaded   power.Watts          // the hall's loads at the last ping; a rise does not wait for the next
+	loaded   power.Watts          // the hall's loads at the last ping; a change does not wait for the next
+	credit   wire.Credit          // likewise
 	declared uint64               // as in the tie at the last ping; the site must have the ping before it commits the new terms
 	pongs    map[uint8]clock.Time // the last from each place in the list of the site's roots
 	heard    clock.Time           // the last of all
@@ -44,9 +45,9 @@ func (r *Root) pingSite(now clock.Time) clock.Time {
 		return r.repeatLastWord(now)
 	}
 	loaded := r.state.Schedule.Loaded
-	hasNews := r.leader != nil && (loaded > r.uplink.loaded || tie.Declared != r.uplink.declared)
+	hasNews := r.leader != nil && (loaded != r.uplink.loaded || tie.Credit != r.uplink.credit || tie.Declared != r.uplink.declared)
 	if now >= r.uplink.due || hasNews {
-		r.uplink.due, r.uplink.loaded, r.uplink.declared = now.Add(pingGap), loaded, tie.Declared
+		r.uplink.due, r.uplink.loaded, r.uplink.credit, r.uplink.declared = now.Add(pingGap), loaded, tie.Credit, tie.Declared
 		ping := wire.HallPing{HallID: tie.HallID}
 		if r.leader != nil && r.leader.borrower != nil {
 			r.leader.borrower.describe(&ping)

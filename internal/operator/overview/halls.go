@@ -111,7 +111,7 @@ func (s *Summary) siteModelBeside(m siteModel, loads power.Watts) siteModel {
 	switch {
 	case s.Tie == nil || s.Tie.Told == nil || m.sure == power.Max:
 	case m.rivals == nil:
-		m.sure -= max(loads-s.Tie.Told.Counts, 0)
+		m.sure -= max(loads-s.Credit(), 0)
 	default:
 		room := m.rivals.Room - s.Tie.Told.Unfit - (loads - s.Schedule.Loaded)
 		m = m.lending(room)

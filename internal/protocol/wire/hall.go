@@ -31,6 +31,17 @@ func (b *Base) fields(c *codec) {
 	c.fence(&b.Version)
 }
 
+// Credit is the room that a site has made for a hall's own loads, above its base and its loan.
+type Credit struct {
+	Watts   power.Watts
+	Version lease.Fence // of the site's entry that set it
+}
+
+// IsKept reports whether the site has the credit on record, as one of 0.6.0 has not.
+func (c Credit) IsKept() bool { return c.Version != lease.Fence{} }
+
+func (c *Credit) fields(codec *codec) { (*Base)(c).fields(codec) }
+
 // Linger is for how long some nodes may go on drawing a lease that has run out.
 type Linger struct {
 	Settle time.Duration
@@ -218,6 +229,10 @@ type HallPing struct {
 	Untold    uint32 // its machines that are simulated by default, and may be real
 
 	Slowest datasheet.Timing // the longest delays of any of its devices
+
+	KeepsCredit bool        // its log does, as that of 0.6.0 does not
+	Credit      Credit      // that it goes by
+	Unpaid      power.Watts // the part of its loads for which its base and its loan have no room now
 }
 
 // Loads sums up a hall's own other loads.
@@ -260,6 +275,9 @@ func (m *HallPing) fields(c *codec) {
 	c.flags(&m.HasReal)
 	number(c, &m.Untold)
 	c.timing(&m.Slowest)
+	c.flags(&m.KeepsCredit)
+	m.Credit.fields(c)
+	c.watts(&m.Unpaid)
 }
 
 // HallPong answers a HallPing.

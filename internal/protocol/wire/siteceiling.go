@@ -53,13 +53,16 @@ type CeilingForHall struct {
 	HallID
 	SiteCeiling
 	SiteWord
-	RoomMade uint64 // the site has made room for the hall's loads as of this revision of the hall, but for Unfit
+	Credit Credit
+
+	// RoomMade stands for the Credit if either side keeps none. The site has made room for the hall's loads as of this revision of the hall, but for Unfit.
+	RoomMade uint64
 }
 
-// SiteWord is what a hall must go by, even if it then loses its site.
+// SiteWord is what a hall must know, even if it then loses its site. Beside a Credit, the figures of its loads allow nothing.
 type SiteWord struct {
 	Falls  int64       // the Unix second from which a saved limit lowers the site's ceiling; 0 for never
-	Counts power.Watts // what the site will make room for of the hall's own loads
+	Counts power.Watts // what the site expects to have room for, of the hall's loads at their fallbacks
 	Unfit  power.Watts // the part of those loads for which it has no room even now
 }
 
@@ -78,4 +81,5 @@ func (m *CeilingForHall) fields(c *codec) {
 	c.watts(&m.Counts)
 	c.watts(&m.Unfit)
 	number(c, &m.RoomMade)
+	m.Credit.fields(c)
 }

@@ -180,6 +180,9 @@ func converted(e *state.Enclave) power.Watts {
 func (e *Enclave) followConversions() {
 	if by, n := converted(e.saved)-e.converted, e.Whole(); by != 0 {
 		n.account.Shift(e.books.seq, by)
+		if by > 0 { // the entry has fitted the offer to the headroom, which may be as it was
+			n.account.Lower(n.saved.Offer)
+		}
 		e.converted, n.target = e.converted+by, max(n.target+by, 0)
 	}
 }

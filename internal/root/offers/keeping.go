@@ -24,14 +24,8 @@ func (l *Loan) mayKeep() bool {
 	return l.Linger().Within(s.Tie.Known)
 }
 
-// Expect takes what the hall must go by without its site. limitComes says that a limit is about to lower the site's ceiling,
-// which only the base is sure to fit. uncounted is the part of the hall's own loads that the site does not know of.
-// unfit is the part for which it has no room, which counts with the site too. It reports whether that changes the hall's room.
-func (l *Loan) Expect(limitComes bool, uncounted, unfit power.Watts) (changed bool) {
-	room := l.Room()
-	l.limitComes, l.uncounted, l.unfit = limitComes, uncounted, unfit
-	return l.Room() != room
-}
+// Expect takes whether a limit is about to lower the site's ceiling, which only the base is sure to fit.
+func (l *Loan) Expect(limitComes bool) { l.limitComes = limitComes }
 
 // toKeep returns what is left of the loan when the site is given up.
 func (l *Loan) toKeep() answer {
@@ -45,13 +39,6 @@ func (l *Loan) toKeep() answer {
 		kept = answer{offered: max(has-s.Tie.Base.Watts, 0), from: s.Tie.Base.Watts}
 	}
 	return kept
-}
-
-// limitKept holds a loan that is only kept to what the newest offer is sure to allow, however late that came.
-func (l *Loan) limitKept() {
-	if l.recount(); l.seen != 0 && l.sure.watts < l.newest.watts {
-		l.newest = l.sure
-	}
 }
 
 // sureOf returns what a hall may have of an offer, even if no other hall gives anything back.

@@ -58,13 +58,11 @@ type Loan struct {
 
 	// Under a loan that keeps falling, the log never fits the newest answer. So an older answer is kept until the log fits it.
 	newest, waiting answer
-	sure            answer      // what the newest offer allows in any stage; see keeping.go
-	limitComes      bool        // as Expect was told
-	uncounted       power.Watts // likewise
-	unfit           power.Watts // likewise
-	covered         uint64      // renewals from before this read barrier may be confirmed
-	withinBase      bool        // it is Alone, and its offers have fitted the base and any loan that it keeps
-	lastBorrowed    uint64      // no offer to a manager after this one has had a borrowed watt
+	sure            answer // what the newest offer allows in any stage; see keeping.go
+	limitComes      bool   // as Expect was told
+	covered         uint64 // renewals from before this read barrier may be confirmed
+	withinBase      bool   // it is Alone, and its offers have fitted the base and any loan that it keeps
+	lastBorrowed    uint64 // no offer to a manager after this one has had a borrowed watt
 }
 
 // question is a summary that was sent to the site after a read barrier had begun.
@@ -88,6 +86,10 @@ func (l *Loan) recount() {
 		if a.watts = a.offered; a.from != 0 && s.Bound() {
 			a.watts = max(a.offered+s.SpareOf(a.from)-l.books.spare, 0)
 		}
+	}
+	// A loan that is only kept is held to what the newest offer is sure to allow, however late that came.
+	if l.stage != Borrowing && l.seen != 0 && l.sure.watts < l.newest.watts {
+		l.newest = l.sure
 	}
 }
 
@@ -121,13 +123,7 @@ func (l *Loan) Room() power.Watts {
 	return l.allowed()
 }
 
-func (l *Loan) allowed() power.Watts {
-	loads := l.unfit
-	if l.stage == Alone { // no other hall makes room for a load that the site cannot hear of
-		loads = l.uncounted
-	}
-	return max(l.books.spare+l.newest.watts-loads, 0)
-}
+func (l *Loan) allowed() power.Watts { return l.books.spare + l.newest.watts }
 
 // Holding returns the most that the hall may have above its base without a newer offer.
 func (l *Loan) Holding() power.Watts {
@@ -136,6 +132,9 @@ func (l *Loan) Holding() power.Watts {
 
 // Fits reports whether all that the hall's nodes may have is within its base and its loan.
 func (l *Loan) Fits() bool { return l.books.mostHeld() <= l.allowed() }
+
+// CanPay returns how much of the hall's loads has room in its base and its loan now.
+func (l *Loan) CanPay() power.Watts { return l.books.state.CanPay(l.books.mostHeld(), l.Watts()) }
 
 // Renew returns the start of the next summary for the site. barriers is how many read barriers have begun.
 func (l *Loan) Renew(now clock.Time, barriers uint64) wire.Summary {
@@ -169,7 +168,7 @@ func (l *Loan) Accept(now clock.Time, o *wire.Offer, from power.Watts, usable bo
 		}
 	}
 	if l.stage != Borrowing {
-		l.limitKept()
+		l.recount()
 		return true
 	}
 	if fresh && barrier >= l.newest.barrier {
@@ -209,7 +208,7 @@ func (l *Loan) Watch(now clock.Time) (gaveUp bool) {
 		return l.newest.watts < lent
 	}
 	l.stage, l.newest, l.waiting, l.doubt, l.cover = Alone, l.toKeep(), answer{}, lease.Doubt{}, nil
-	l.limitKept()
+	l.recount()
 	return true
 }
 

@@ -86,7 +86,7 @@ func (s *State) effortToDate(r *Request) time.Duration {
 // MayLower reports whether the command may lower a limit or take watts from under one, which must then hold within 5 s of its being saved.
 func (c Command) MayLower() bool {
 	if u := c.Update; u != nil { // a machine that is found, or that overdraws, takes its watts without waiting for room
-		return len(u.Heard)+len(u.Overheard)+len(u.Handovers)+len(u.Overdraws)+len(u.Strays)+len(u.Fallen)+len(u.Halls) > 0 || u.Tie != nil
+		return len(u.Heard)+len(u.Overheard)+len(u.Handovers)+len(u.Overdraws)+len(u.Strays)+len(u.Fallen)+len(u.Halls)+len(u.HallLoads)+len(u.Trials) > 0 || u.Tie != nil
 	}
 	if c.Request == nil {
 		return c.Genesis != nil

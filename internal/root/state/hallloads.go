@@ -2,11 +2,9 @@ package state
 
 import (
 	"iter"
-	"math"
 	"slices"
 	"strings"
 
-	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/wire"
 )
 
@@ -15,10 +13,11 @@ import (
 
 const hallLoadPrefix = "hall "
 
-// HallLoads is a hall's word on its loads. Zero loads remove the sum.
+// HallLoads is a hall's word on its loads. The sum is removed once they and their credit are zero.
 type HallLoads struct {
 	Hall string
 	wire.Loads
+	Credit CreditUpdate `cbor:",omitzero" format:"7"`
 }
 
 // Hall returns the hall whose loads this sums up, if it does.
@@ -27,7 +26,12 @@ func (l *Load) Hall() (name string, isSum bool) { return strings.CutPrefix(l.Nam
 // BehindMeter reports whether a load is a hall's sum that the site's own meter sees too. That meter's load then stands for it.
 func (sc *Schedule) BehindMeter(l *Load) bool {
 	_, isSum := l.Hall()
-	return isSum && slices.ContainsFunc(sc.Loads, func(m Load) bool { return m.Meter.IncludesNodes })
+	return isSum && sc.MeterSeesHalls()
+}
+
+// MeterSeesHalls reports whether a site has a meter on its whole feed.
+func (sc *Schedule) MeterSeesHalls() bool {
+	return slices.ContainsFunc(sc.Loads, func(m Load) bool { return m.Meter.IncludesNodes })
 }
 
 // Counted yields the loads that add up.
@@ -62,25 +66,6 @@ func (sc *Schedule) LoadsOf(hall string) wire.Loads {
 	return wire.Loads{Metered: l.Watts, Counted: l.Most(sc.Window), WhenSilent: l.WhenSilent(), Read: l.Read}
 }
 
-// Unfit returns how much of a hall's loads must come off its own nodes, if room is left above the bases and each load is of that size.
-// The halls bear what does not fit in proportion to their loads.
-func (sc *Schedule) Unfit(hall string, room power.Watts, size func(*Load) power.Watts) power.Watts {
-	var own, ofHalls power.Watts
-	for l := range sc.Counted() {
-		room -= size(l)
-		if name, isSum := l.Hall(); isSum {
-			ofHalls += size(l)
-			if name == hall {
-				own = size(l)
-			}
-		}
-	}
-	if room >= 0 || own == 0 {
-		return 0
-	}
-	return min(own, power.Watts(math.Ceil(float64(-room)*float64(own)/float64(ofHalls))))
-}
-
 // ownLoads counts those that requests have set.
 func (sc *Schedule) ownLoads() (count int) {
 	for _, l := range sc.Loads {
@@ -102,23 +87,10 @@ func (s *State) hearHallLoads(reports []HallLoads) {
 		if r.Counted > r.Metered {
 			l.Assumed = r.Counted
 		}
-		if sc.Loads = with(sc.Loads, l); r.Loads == (wire.Loads{}) {
+		l.Credit = s.creditAfter(s.CreditOf(r.Hall), r.Credit)
+		if sc.Loads = with(sc.Loads, l); r.Loads == (wire.Loads{}) && l.Credit.Held == 0 {
 			sc.Loads = without(sc.Loads, l.Name)
 		}
 		s.updateCeiling()
 	}
-}
-
-// awaitRoomAtSite follows a reading that raised a hall's loads. It is not enforced until the site's feed has room for it too.
-func (s *State) awaitRoomAtSite() {
-	if s.Bound() && s.Tie.Told != nil { // a site of 0.5.0 counts no hall's loads
-		tie := *s.Tie
-		tie.LoadsRose = s.Revision
-		s.Tie = &tie
-	}
-}
-
-// AwaitsRoomAtSite reports whether the readings after the tie's RoomMade wait for the site.
-func (s *State) AwaitsRoomAtSite() bool {
-	return s.Bound() && !s.Tie.Parted && s.Tie.LoadsRose > s.Tie.RoomMade
 }

@@ -128,5 +128,7 @@ func (m *Machine) HasParted() bool { return m.Tie != nil && m.Tie.Parted }
 // MayPart reports whether a hall may tell the site that it has left, once it has no loan. The site keeps
 // that last word for good, so it must be of a base that the hall keeps to.
 func (s *State) MayPart() bool {
-	return s.Tie.Leaving && s.Tie.Settled && s.floors.overdrawn == 0 && s.DistrustFits(s.partingCap())
+	room := s.CapRoom(Now).Under(s.partingCap()).Beside(0)
+	loadsFit := s.Schedule.Loaded == 0 || s.Holds(room) // the site then stops counting them
+	return s.Tie.Leaving && s.Tie.Settled && s.floors.overdrawn == 0 && s.DistrustFits(room) && loadsFit
 }

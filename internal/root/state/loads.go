@@ -47,6 +47,7 @@ type Load struct {
 
 	// Assumed is what the sum of a hall's loads counts for while that hall, or one of its meters, is silent; else 0.
 	Assumed power.Watts `cbor:",omitempty"`
+	Credit  LoadCredit  `cbor:",omitzero" format:"7"` // of such a sum; see credits.go
 
 	Meter Metered       `cbor:",omitzero"`  // as its last reading came with it
 	Table []CircuitLoad `cbor:",omitempty"` // by name, and replaced whole; see circuitloads.go
@@ -188,9 +189,8 @@ func (s *State) planLoad(r *Request, l Load) (func(), *Refusal) {
 		s.awaitReading(l)
 		s.logReading(r)
 		loaded := sc.Loaded
-		if s.updateCeiling(); sc.Loaded > loaded {
-			s.awaitRoomAtSite()
-		}
+		s.updateCeiling()
+		s.awaitRoomAtSite(loaded)
 	}, cmp.Or(checkName("a load", l.Name), checkTable(r, &before, l.TTL))
 }
 

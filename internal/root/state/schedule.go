@@ -123,10 +123,7 @@ func (s *State) followRisingRamps() {
 // sum works out Lowest, Binding and Loaded.
 func (sc *Schedule) sum() {
 	sc.Binding, sc.Lowest = sc.LowestOn("")
-	sc.Loaded = 0
-	for l := range sc.Counted() {
-		sc.Loaded += l.Most(sc.Window)
-	}
+	sc.Loaded = sc.allTake(Now)
 }
 
 // During returns the schedule with the limits of another window. The loads stay as they are now.
@@ -170,11 +167,8 @@ func (m *Machine) After(r *Request) *Machine {
 
 // Tightest returns the lowest limit that is or will be in effect, or "" and the cap, and what the loads take if every meter is silent.
 func (m *Machine) Tightest() (name string, limit, loads power.Watts) {
-	name, limit = m.Schedule.TightestOn("", m.Cap)
-	for l := range m.Schedule.Counted() {
-		loads += l.WhenSilent()
-	}
-	return name, limit, loads
+	r := m.CapRoom(Worst)
+	return r.Name, r.Limit, r.Loads
 }
 
 func (s *State) planSchedule(r *Request) (func(), *Refusal) {

@@ -40,9 +40,11 @@ type Tie struct {
 
 	Unanswered bool `cbor:",omitempty"` // it has joined again, and the site has yet to echo Declared
 
-	Told *wire.SiteWord `cbor:",omitempty" format:"6"` // the last; nil under a site of 0.5.0
+	Told *wire.SiteWord `cbor:",omitempty" format:"6"` // the last; nil until the site has been heard
 
-	LoadsRose uint64 `cbor:",omitempty" format:"6"` // the revision of the last reading that raised the hall's loads
+	Credit wire.Credit `cbor:",omitzero" format:"7"` // see credits.go
+
+	LoadsRose uint64 `cbor:",omitempty" format:"6"` // the revision of the last reading that passed the hall's credit
 	RoomMade  uint64 `cbor:",omitempty" format:"6"` // the site's feed has room for the loads up to this revision
 
 	LastWord wire.HallTerms `cbor:",omitzero"` // in a FormerTie: the terms with which it left, if the site has heard that
@@ -57,11 +59,13 @@ type TieUpdate struct {
 	Left    bool           `cbor:",omitempty"`            // as in that offer
 	Parted  bool           `cbor:",omitempty" format:"5"` // in the place of Left, if the site has watched nodes on record
 	Linger  *wire.Linger   `cbor:",omitempty"`            // that of the hall's nodes, if it has changed
-	Fit     *power.Watts   `cbor:",omitempty"`            // all leases fit the loan and a Spare of this much
+	Fit     *power.Watts   `cbor:",omitempty"`            // all leases fit the loan and the base, which leaves this much AboveFloors
 	Roots   *wire.RootList `cbor:",omitempty"`            // the site's, if they have changed
 	Told    *wire.SiteWord `cbor:",omitempty" format:"6"` // likewise
 
 	RoomMade uint64 `cbor:",omitempty" format:"6"` // as in the Tie, if that waits for it
+
+	Credit wire.Credit `cbor:",omitzero" format:"7"` // the site's, if it is newer
 }
 
 // LastBase returns the last base that the hall knows of, which a recovery may have outdated, or 0.
@@ -93,8 +97,18 @@ func (s *State) Spare() power.Watts {
 	return s.SpareOf(s.Tie.Base.Watts)
 }
 
-// SpareOf returns what a base would leave above the floors.
-func (s *State) SpareOf(base power.Watts) power.Watts { return s.roomBeside(base, s.floors) }
+// SpareOf returns what a base would leave above the floors, and the loads that the hall pays for.
+func (s *State) SpareOf(base power.Watts) power.Watts {
+	return max(s.roomBeside(base, s.floors)-s.Uncredited(), 0)
+}
+
+// AboveFloors is Spare before any load is paid for, so no reading changes it.
+func (s *State) AboveFloors() power.Watts {
+	if !s.Bound() {
+		return power.Max
+	}
+	return s.roomBeside(s.Tie.Base.Watts, s.floors)
+}
 
 // Terms returns what the site must know of a hall, but for whether it has left.
 func (s *State) Terms() wire.HallTerms {
@@ -156,7 +170,15 @@ func (s *State) FloorsWait() bool { return len(s.turns) > 0 }
 
 // floorsFitBase reports whether all floors, reserved or asked for, need no loan. A floor has no expiry, so it cannot be borrowed.
 func (s *State) floorsFitBase() bool {
-	return !s.Bound() || s.floorsFit(budget{limit: s.Tie.Base.Watts, floorSums: s.floors}.withoutQuarantine())
+	return !s.Bound() || s.floorsFit(budget{limit: s.baseRoom(Now).Beside(0), floorSums: s.floors}.withoutQuarantine())
+}
+
+// baseRoom is BaseRoom by the rules of the log's format.
+func (s *State) baseRoom(when Outlook) Room {
+	if s.Format() < Format7 {
+		return Room{Limit: s.Tie.Base.Watts}
+	}
+	return s.BaseRoom(when)
 }
 
 // baseHasRoom reports whether the entry being applied may reserve floors, as far as the site goes.
@@ -167,10 +189,16 @@ func (s *State) checkBaseGrowth(r rise) *Refusal {
 	if !s.Bound() || s.Tie.Base.Watts == 0 { // after a recovery, floors wait until the site has named the base
 		return nil
 	}
-	if need := s.unmetNeed(budget{limit: s.Tie.Base.Watts, floorSums: s.floors}, r); need != 0 {
-		return refuse(UnderFloors, "this hall's base of %v does not fit the floors; they need a base of %v, which `wattlease hall base` sets at the site", s.Tie.Base.Watts, need)
+	room := s.baseRoom(Worst)
+	switch need := s.unmetNeed(budget{limit: room.Beside(0), floorSums: s.floors}, r); {
+	case need == 0:
+		return nil
+	case room.Loads > 0:
+		return refuse(UnderFloors, "this hall's base of %v does not fit floors of %v and the %v of its loads for which the site has no room; "+
+			"raise the site's cap, or lower another hall's base", room.Limit, need, room.Loads)
+	default:
+		return refuse(UnderFloors, "this hall's base of %v does not fit the floors; they need a base of %v, which `wattlease hall base` sets at the site", room.Limit, need)
 	}
-	return nil
 }
 
 // After returns the tie once an update has been applied at that revision, but for its Fit and its Left.
@@ -185,6 +213,9 @@ func (t Tie) After(u *TieUpdate, revision uint64) Tie {
 		t.Listed, t.Roots = u.Roots.RootsVersion, slices.DeleteFunc(slices.Clone(u.Roots.Addresses[:]), func(a string) bool { return a == "" })
 	}
 	t.Told, t.RoomMade = cmp.Or(u.Told, t.Told), max(t.RoomMade, u.RoomMade)
+	if t.Credit.Version.Less(u.Credit.Version) {
+		t.Credit = u.Credit
+	}
 	if u.Heard == t.Declared {
 		t.Known, t.Unanswered = t.Linger, false
 	}
@@ -202,7 +233,7 @@ func (s *State) updateTie(u *TieUpdate) {
 	}
 	tie := s.Tie.After(u, s.Revision)
 	s.Tie = &tie
-	s.leasesFit = u.Fit != nil && *u.Fit <= s.Spare()
+	s.leasesFit = u.Fit != nil && *u.Fit <= s.AboveFloors()
 	tie.Settled, tie.Parted = tie.Settled || s.leasesFit, tie.Parted || u.Parted && tie.Settled
 	tie.New, tie.Found = tie.New && !tie.Settled, tie.Found && !tie.Settled
 	if u.Left && tie.Leaving && (tie.Settled || s.Format() < Format5) {

@@ -56,6 +56,9 @@ type watchedHall struct {
 	joined    clock.Time  // since when the site's promises cover its loads; 0 while they do not
 	apart     clock.Time  // when it and the site could last not agree on anything
 	everFound power.Watts // all floors that it has found
+
+	recentBase   power.Watts // the highest within the time of a lowering
+	recentBaseAt clock.Time
 }
 
 // onCommit is an observer of entries alone.

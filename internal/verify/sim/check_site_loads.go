@@ -107,12 +107,15 @@ func (c *siteChecker) checkOverdueLoads(grace time.Duration) {
 		if h.joined != 0 && c.now >= h.joined.Add(grace) {
 			own = h.loads.sum(overdue)
 		}
-		base, uncut := e.Hall.Floors(), max(h.theCap().least(c.now.Add(-grace)), h.outOfReach())
+		if e.Hall.Floors() >= h.recentBase || c.now >= h.recentBaseAt.Add(grace) {
+			h.recentBase, h.recentBaseAt = e.Hall.Floors(), c.now
+		}
+		base, uncut := h.recentBase, max(h.theCap().least(c.now.Add(-grace)), h.outOfReach())
 		if c.now.Sub(h.offered) > offers.Silence || h.hasStalledDisk() || c.hasStalledDisk() {
 			h.apart = c.now
 		}
 		if c.now < h.apart.Add(grace) { // the site can neither learn of its loads, nor take back the room that it has given them
-			loads, least = loads+min(own, max(base-uncut, 0)), least+max(uncut, min(base, h.theCap().settings))
+			loads, least = loads+min(own, max(e.Hall.Base-uncut, 0)), least+max(uncut, min(base, h.theCap().settings))
 		} else {
 			loads, least = loads+own, least+max(uncut, base-own)
 		}

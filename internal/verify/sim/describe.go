@@ -72,8 +72,11 @@ func describeEntry(s *state.State, c state.Command, result state.Result) string 
 		for _, r := range c.Update.Halls {
 			fmt.Fprintf(&b, " %+v;", r)
 		}
+		for _, r := range c.Update.HallLoads {
+			fmt.Fprintf(&b, " %s has loads of %d W, and a credit of %+v;", r.Hall, r.Counted, s.CreditOf(r.Hall))
+		}
 		if t := s.Tie; t != nil && c.Update.Tie != nil {
-			fmt.Fprintf(&b, " base %d, settled %t, the site knows of %+v;", t.Base.Watts, t.Settled, t.Known)
+			fmt.Fprintf(&b, " base %d, credit %d, settled %t, the site knows of %+v;", t.Base.Watts, s.Credit(), t.Settled, t.Known)
 		}
 		if c.Update.Quiet != 0 {
 			b.WriteString(" no more machines are found;")
