@@ -114,9 +114,15 @@ func (c *siteChecker) checkOverdueLoads(grace time.Duration) {
 		if c.now.Sub(h.offered) > offers.Silence || h.hasStalledDisk() || c.hasStalledDisk() {
 			h.apart = c.now
 		}
-		if c.now < h.apart.Add(grace) { // the site can neither learn of its loads, nor take back the room that it has given them
-			loads, least = loads+min(own, max(e.Hall.Base-uncut, 0)), least+max(uncut, min(base, h.theCap().settings))
-		} else {
+		if slices.ContainsFunc(h.world.nodes, func(n *node) bool { return n.disobeys || n.agent != nil && n.agent.OnTrial() }) {
+			h.distrusted = c.now
+		}
+		switch kept := max(uncut, min(base, h.theCap().settings)); {
+		case c.now < h.apart.Add(grace): // the site can neither learn of its loads, nor take back the room that it has given them
+			loads, least = loads+min(own, max(e.Hall.Base-uncut, 0)), least+kept
+		case c.now < h.distrusted.Add(grace): // its base is set aside for such devices, and not for its loads
+			loads, least = loads+own, least+kept
+		default:
 			loads, least = loads+own, least+max(uncut, base-own)
 		}
 	}

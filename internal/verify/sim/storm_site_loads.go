@@ -31,7 +31,9 @@ func (s *siteStorm) meterSite(*watchedHall) {
 func (s *siteStorm) meter(cluster *storm, most power.Watts) {
 	var at time.Duration
 	for range pick(s.world, 1, 2, 6) {
-		s.soon(at, func() { cluster.request(loadOf(s.watts(0, most), pick[int64](s.world, 20, 600, 600), pick(s.world, 0, most))) })
+		s.soon(at, func() {
+			cluster.request(loadOf(s.watts(0, most), pick[int64](s.world, 20, 600, 600), pick(s.world, 0, most)))
+		})
 		at += s.span(0, pick(s.world, 50*time.Millisecond, time.Second, 4*time.Second))
 	}
 }
