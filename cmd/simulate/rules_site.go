@@ -3,7 +3,9 @@ package main
 // siteRules are those between a site and its halls.
 var siteRules = []rule{
 	{"a restored site counts all of a stuck loan", "root/state/hallreports.go", "max(h.Published.Watts+r.Holding-h.Reserved, 0)", "max(h.Published.Watts-h.Reserved, 0)"},
-	{"credit: a hall pays for the loads that have none", "root/state/tie.go", "s.roomBeside(base, s.floors)-s.Uncredited()", "s.roomBeside(base, s.floors)"},
+	{"credit: a hall pays for the loads that have none", "root/state/tie.go", "s.AboveFloors(base)-s.Uncredited()", "s.AboveFloors(base)"},
+	{"credit: and from its loan, once its base is spent", "root/offers/loan.go", "-l.books.paid", ""},
+	{"credit: no reading changes a loan", "root/offers/loan.go", "s.AboveFloors(a.from)-s.AboveFloors(s.Tie.Base.Watts)", "s.SpareOf(a.from)-l.books.spare"},
 	{"credit: a reading waits for it, or for the hall's cuts", "root/credit.go", " || awaited.watts > s.Credit()+b.loan.CanPay()", ""},
 	{"credit: a load must fit the base without a loan", "root/state/credits.go", "min(base-draw.AfterCuts, base+loan-draw.Now)", "base+loan-draw.Now"},
 	{"credit: a floor leaves room for the loads that have none", "root/state/tie.go", "return s.BaseRoom(when)", "return Room{Limit: s.Tie.Base.Watts}"},
@@ -54,7 +56,7 @@ var siteRules = []rule{
 	{"site: floors must fit the base", "root/state/growth.go", "s.checkBaseGrowth(g.total)", "(*Refusal)(nil)"},
 	{"site: a floor waits until the leases fit the loan", "root/state/tie.go", "s.leasesFit && s.floorsFitBase()", "s.floorsFitBase()"},
 	{"site: and until it fits the base", "root/state/tie.go", "s.leasesFit && s.floorsFitBase()", "s.leasesFit"},
-	{"site: a word from before the floor was asked for counts for nothing", "root/state/tie.go", " && *u.Fit <= s.AboveFloors()", ""},
+	{"site: a word from before the floor was asked for counts for nothing", "root/state/tie.go", " && *u.Fit <= s.FitWord()", ""},
 	{"site: a hall that leaves keeps to its base", "root/state/leaving.go", "s.setCap(SetCap, min(limit, s.CapGoal()))", ""},
 	{"site: a hall with a hold may have its whole loan", "root/state/holds.go", "Overstay{Held: power.Max}", "Overstay{}"},
 	{"site: a hall ignores a deposed leader's offer", "root/offers/loan.go", "o.Leader.Less(l.site) || ", ""},

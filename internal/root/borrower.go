@@ -197,7 +197,7 @@ func (b *borrower) update() *state.TieUpdate {
 		u.Linger = &linger
 	}
 	if s.AwaitsFit() && b.fitted != s.Revision && b.loan.Fits() && b.hasRoomForDistrust() {
-		u.Fit = new(s.AboveFloors())
+		u.Fit = new(s.FitWord())
 	}
 	if b.roots.Replaces(s.Tie.Listed) {
 		u.Roots = new(b.roots)
@@ -221,7 +221,7 @@ func (b *borrower) applied(u *state.TieUpdate) {
 	}
 	b.leader.due = b.leader.passed // a new base must be divided before the kernel fits the offers to it
 
-	if s := b.leader.state; u.Fit != nil && *u.Fit <= s.AboveFloors() { // or the same entry has left less room, and the word must be given again
+	if s := b.leader.state; u.Fit != nil && *u.Fit <= s.FitWord() { // or the same entry has left less room, and the word must be given again
 		b.fitted = s.Revision
 	}
 }

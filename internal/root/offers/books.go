@@ -45,6 +45,7 @@ type Books struct {
 	parts    map[*state.Part]*Line
 	wiring   uint64      // the state's Wiring, when its circuits were last followed
 	spare    power.Watts // the state's Spare
+	paid     power.Watts // its PaidFromLoan
 	owesBase bool        // the hall has told its site that it knows its first base, and has yet to take that
 
 	seq       uint64 // of the newest offer to any enclave
@@ -113,7 +114,7 @@ func (b *Books) Follow() {
 	}
 	machine.setHeadroom(b.state.Headroom())
 	b.spare, b.owesBase = b.state.Spare(), b.state.Tie != nil && b.state.Tie.Awaited.Watts != 0
-	if b.loan != nil {
+	if b.paid = b.state.PaidFromLoan(); b.loan != nil {
 		b.loan.recount()
 	}
 }

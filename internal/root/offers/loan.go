@@ -84,7 +84,7 @@ func (l *Loan) recount() {
 	s := l.books.state
 	for _, a := range [...]*answer{&l.newest, &l.waiting, &l.sure} {
 		if a.watts = a.offered; a.from != 0 && s.Bound() {
-			a.watts = max(a.offered+s.SpareOf(a.from)-l.books.spare, 0)
+			a.watts = max(a.offered+s.AboveFloors(a.from)-s.AboveFloors(s.Tie.Base.Watts), 0)
 		}
 	}
 	// A loan that is only kept is held to what the newest offer is sure to allow, however late that came.
@@ -123,7 +123,7 @@ func (l *Loan) Room() power.Watts {
 	return l.allowed()
 }
 
-func (l *Loan) allowed() power.Watts { return l.books.spare + l.newest.watts }
+func (l *Loan) allowed() power.Watts { return max(l.books.spare+l.newest.watts-l.books.paid, 0) }
 
 // Holding returns the most that the hall may have above its base without a newer offer.
 func (l *Loan) Holding() power.Watts {

@@ -99,15 +99,26 @@ func (s *State) Spare() power.Watts {
 
 // SpareOf returns what a base would leave above the floors, and the loads that the hall pays for.
 func (s *State) SpareOf(base power.Watts) power.Watts {
-	return max(s.roomBeside(base, s.floors)-s.Uncredited(), 0)
+	return max(s.AboveFloors(base)-s.Uncredited(), 0)
 }
 
-// AboveFloors is Spare before any load is paid for, so no reading changes it.
-func (s *State) AboveFloors() power.Watts {
+// AboveFloors is SpareOf before any load is paid for, so no reading changes it.
+func (s *State) AboveFloors(base power.Watts) power.Watts { return s.roomBeside(base, s.floors) }
+
+// PaidFromLoan returns what a hall's uncredited loads take beyond its base.
+func (s *State) PaidFromLoan() power.Watts {
+	if !s.Bound() {
+		return 0
+	}
+	return max(s.Uncredited()-s.AboveFloors(s.Tie.Base.Watts), 0)
+}
+
+// FitWord returns the value for a TieUpdate's Fit.
+func (s *State) FitWord() power.Watts {
 	if !s.Bound() {
 		return power.Max
 	}
-	return s.roomBeside(s.Tie.Base.Watts, s.floors)
+	return s.AboveFloors(s.Tie.Base.Watts)
 }
 
 // Terms returns what the site must know of a hall, but for whether it has left.
@@ -233,7 +244,7 @@ func (s *State) updateTie(u *TieUpdate) {
 	}
 	tie := s.Tie.After(u, s.Revision)
 	s.Tie = &tie
-	s.leasesFit = u.Fit != nil && *u.Fit <= s.AboveFloors()
+	s.leasesFit = u.Fit != nil && *u.Fit <= s.FitWord()
 	tie.Settled, tie.Parted = tie.Settled || s.leasesFit, tie.Parted || u.Parted && tie.Settled
 	tie.New, tie.Found = tie.New && !tie.Settled, tie.Found && !tie.Settled
 	if u.Left && tie.Leaving && (tie.Settled || s.Format() < Format5) {

@@ -240,3 +240,18 @@ func TestAKeptLoanCountsFromTheBaseOfARestoredSite(t *testing.T) {
 		t.Fatalf("the site holds only %v and %v for nodes that have kept their settings", e.Hall.Floors(), e.Held)
 	}
 }
+
+func TestALoanThatABaseHasBecomeNeitherSpendsALoadsRoomNorGrowsWhenThatEnds(t *testing.T) {
+	s := newSiteScript(t, "ideal", 0)
+	s.leaveAboveBases(0)
+	s.enforceLoad(s.east, hallSpare)
+	s.reach(4*lowest, hallBase)
+	s.lose(func(_, to *process, m wire.Message) bool {
+		o, isOffer := m.(*wire.HallOffer)
+		return isOffer && to.w == s.east.world && o.From == 4*lowest
+	})
+	s.save(state.Request{Kind: state.SetBase, Name: s.east.name, Watts: 4 * lowest})
+	s.wait(time.Second / 2)
+	s.read(s.east, 0)
+	s.wait(loweringLimit)
+}
