@@ -100,9 +100,13 @@ func (l *leader) dueCredits(now clock.Time, size func(wire.Loads) power.Watts) m
 	}
 	taken := l.books.Cap().Stuck.Sum()
 	meet := func(part func(*creditClaim) *power.Watts, room power.Watts) {
-		ledger.ScaleAll(claims, part, max(room-taken, 0))
+		left := max(room-taken, 0)
 		for _, c := range claims {
-			due[c.hall], taken = min(due[c.hall]+*part(c), c.size), taken+*part(c)
+			taken += *part(c)
+		}
+		ledger.ScaleAll(claims, part, left)
+		for _, c := range claims {
+			due[c.hall] = min(due[c.hall]+*part(c), c.size)
 		}
 	}
 	meet(func(c *creditClaim) *power.Watts { return &c.kept }, power.Max)
