@@ -22,7 +22,6 @@ type seedsCommand struct {
 	Failures uint64   `help:"Stop after this many have failed." default:"10"`
 	Ignore   []string `help:"Checks whose failure does not count." placeholder:"reuse"`
 	Circuits *bool    `help:"Play only those of the seeds that have circuits, or only the others." negatable:""`
-	Feature  string   `help:"Play only the mixed seeds that draw this feature." placeholder:"site"`
 }
 
 func (c *seedsCommand) Run() error {
@@ -39,7 +38,7 @@ func (c *seedsCommand) Run() error {
 				if i >= c.Count {
 					return
 				}
-				if c.Circuits != nil && *c.Circuits != sim.Wired(c.First+i) || c.Feature != "" && !slices.Contains(sim.FeaturesOf(c.First+i), c.Feature) {
+				if c.Circuits != nil && *c.Circuits != sim.Wired(c.First+i) {
 					continue
 				}
 				played.Add(1)

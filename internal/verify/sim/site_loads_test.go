@@ -12,6 +12,15 @@ import (
 
 // The site's checker fails each of these as soon as the nodes take the room of a load that was called enforced.
 
+func TestLoadedSeeds(t *testing.T) {
+	t.Parallel()
+	for seed := uint64(FirstLoadedSeed); seed < FirstLoadedSeed+16; seed++ {
+		if failure := Run(seed, Trace{}); failure != nil {
+			t.Errorf("go run ./cmd/simulate replay %d: %v", seed, failure)
+		}
+	}
+}
+
 // hallSpare is what a base leaves above the floors.
 const hallSpare = hallBase - 4*lowest
 

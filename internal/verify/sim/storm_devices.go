@@ -8,6 +8,9 @@ const FirstUntimedSeed = 140_000_000_000
 // featuresFor returns what a mixed seed draws.
 func featuresFor(seed uint64) drawnFeatures {
 	drawn := drawFeatures(seed, features)
+	if isLoadedSeed(seed) {
+		drawn = append(drawn, drawFeatures(seed, loadFeatures)...)
+	}
 	if seed >= FirstUntimedSeed {
 		drawn = append(drawn, feature{name: "redfish", layout: withUsualDevice("redfish"), prepare: (*storm).allowForHolds, rng: streamOf(seed, "redfish")})
 	}

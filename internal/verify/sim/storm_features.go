@@ -21,7 +21,6 @@ var features = []feature{
 	{name: "limits and loads", oneIn: 4, events: []act{(*storm).changeLimits}},
 	{name: "jobs with ranges", oneIn: 4, begin: (*storm).startJobsWithRanges, settle: (*storm).endRangesInHalls},
 	{name: "leaving halls", oneIn: 2, siteEvents: []siteFault{(*siteStorm).leaveAndRejoin, (*siteStorm).leaveAndRejoin, (*siteStorm).leaveByForce}},
-	{name: "loads in a site", oneIn: 2, siteEvents: loadsInASite},
 	{name: "gpu", oneIn: 6, layout: withUsualDevice("gpu")},
 }
 

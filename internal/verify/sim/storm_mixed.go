@@ -37,7 +37,7 @@ func streamOf(seed uint64, name string) *rand.Rand {
 	return rand.New(rand.NewPCG(seed, crc64.Checksum([]byte(name), crc64.MakeTable(crc64.ECMA))))
 }
 
-func drawsSite(seed uint64) bool { return streamOf(seed, "site").IntN(2) == 0 }
+func drawsSite(seed uint64) bool { return isLoadedSeed(seed) || streamOf(seed, "site").IntN(2) == 0 }
 
 // drawnFeatures are those of one seed.
 type drawnFeatures []feature

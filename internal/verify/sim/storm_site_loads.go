@@ -7,6 +7,15 @@ import (
 	"wattlease/internal/root/state"
 )
 
+// FirstLoadedSeed and the mixed seeds after it, up to FirstUntimedSeed, have a site with loads at both levels.
+const FirstLoadedSeed = 120_000_000_000
+
+func isLoadedSeed(seed uint64) bool { return FirstLoadedSeed <= seed && seed < FirstUntimedSeed }
+
+var loadFeatures = []feature{
+	{name: "loads in a site", oneIn: 1, siteEvents: loadsInASite},
+}
+
 // loadsInASite are the events of loads at both levels, and of what competes with them for the site's feed.
 var loadsInASite = []siteFault{
 	(*siteStorm).meterHalls, (*siteStorm).meterHalls, (*siteStorm).meterHall, (*siteStorm).meterSite, (*siteStorm).raiseFloorsBesideLoad, (*siteStorm).setMinimum,
