@@ -92,7 +92,7 @@ func (c *meterCheckCommand) Run(ctx context.Context) error {
 }
 
 func (c *meterCheckCommand) draw(ctx context.Context, circuits bool) (api.Draw, error) {
-	c.Timeout = cmp.Or(c.Timeout, 3*time.Second)
+	c.Timeout, c.Unattended = cmp.Or(c.Timeout, 3*time.Second), true
 	roots, err := c.Client()
 	if err != nil {
 		return api.Draw{}, err

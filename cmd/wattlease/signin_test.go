@@ -29,7 +29,7 @@ func (s *site) startProvider(client string) *program {
 }
 
 func (s *site) writeSignIn(lines string) {
-	must(0, os.WriteFile(must(cluster.Load(s.dir)).SignInFile(), []byte(lines+"\noperator: [operators]\nresearcher: [researchers]\n"), 0o600))
+	must(0, os.WriteFile(must(cluster.Load(s.dir)).SignInFile(), []byte(lines+"\nname_claim: preferred_username\noperator: [operators]\nresearcher: [researchers]\n"), 0o600))
 }
 
 // approve goes through the provider's pages in a browser of its own, which is kept from fetching their fonts.
@@ -72,6 +72,8 @@ func TestSigningInOnTheCommandLine(t *testing.T) {
 
 	copied := filepath.Join(t.TempDir(), "copy")
 	must(0, cluster.WriteToken(copied, must(cluster.ReadToken(must(config.SessionFile())))))
+	c.run(0, words("logout", "--token-file", copied), "signed out")
+	c.run(exitDenied, words("cap"), "the session was ended") // its own file is still there
 	c.run(0, words("logout"), "signed out")
 	c.run(exitDenied, words("cap", "--token-file", copied), "the session was ended")
 	c.run(0, words("token", "whoami"), `admin +admin`)

@@ -7,7 +7,7 @@ import (
 
 // A spreadsheet keeps what matches word as text, unless it matches value too.
 var (
-	word  = regexp.MustCompile(`^\pL|^\([a-z ]+\)$`)
+	word  = regexp.MustCompile(`^\pL`)
 	value = regexp.MustCompile(`(?i)^(true|false|(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*[-/ .]?\d[-/ .,\d]*)$`)
 )
 
@@ -18,6 +18,11 @@ func Cell(name string) string {
 	if !word.MatchString(name) || value.MatchString(name) {
 		name = "'" + name
 	}
+	return Field(name)
+}
+
+// Field is Cell for the program's own words, such as (total). No name can be spelt like those, since it would get an apostrophe.
+func Field(name string) string {
 	if strings.ContainsAny(name, `",; `) { // some split at semicolons or spaces too
 		return `"` + strings.ReplaceAll(name, `"`, `""`) + `"`
 	}

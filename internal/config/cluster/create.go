@@ -58,5 +58,5 @@ func Create(c Config) (created *Config, adminToken string, err error) {
 			return nil, "", err
 		}
 	}
-	return &c, adminToken, nil
+	return &c, adminToken, syncAll(c.Dir)
 }

@@ -106,11 +106,11 @@ func LoadForNodes(path string) (*Config, error) {
 // Reload reads the same file again.
 func (c *Config) Reload() (*Config, error) { return Load(filepath.Join(c.Dir, c.otherName)) }
 
-// onlyMapping returns the top of a file. otherwise is the error if that is no mapping.
-func onlyMapping(data []byte, otherwise string) (*yaml.Node, error) {
+// onlyMapping returns the top of a file. explain words a slip, and otherwise is the error if the top is no mapping.
+func onlyMapping(data []byte, explain func(error, []byte) (int, string), otherwise string) (*yaml.Node, error) {
 	var documents []yaml.Node
 	if err := yaml.Load(data, &documents, yaml.WithAllDocuments()); err != nil {
-		line, cause := text.ExplainYAML(err, data)
+		line, cause := explain(err, data)
 		return nil, fmt.Errorf("line %d: %s", line, cause)
 	}
 	if len(documents) > 1 { // its types or feed would be left out without a word
@@ -123,7 +123,7 @@ func onlyMapping(data []byte, otherwise string) (*yaml.Node, error) {
 }
 
 func (c *Config) parse(data []byte) error {
-	mapping, err := onlyMapping(data, "this is not a cluster file; `wattlease init` writes one")
+	mapping, err := onlyMapping(data, text.ExplainYAML, "this is not a cluster file; `wattlease init` writes one")
 	if err != nil {
 		return err
 	}
@@ -151,7 +151,7 @@ func decodeFields(mapping *yaml.Node, fields []field) (map[string]int, error) {
 		var err error
 		switch {
 		case i < 0:
-			err = errors.New("unknown key")
+			return nil, fieldError{text.Key(key.Value), key.Line, errors.New("unknown key")}
 		case repeated && first == 0: // on a command line
 			err = errors.New("given twice")
 		case repeated:

@@ -11,6 +11,8 @@ import (
 	"path/filepath"
 	"strconv"
 
+	"golang.org/x/sys/unix"
+
 	"wattlease/internal/base/text"
 	"wattlease/internal/protocol/seal"
 )
@@ -96,7 +98,7 @@ func (c *Config) WriteNodeKeys(names []string) error {
 			return err
 		}
 	}
-	return nil
+	return syncAll(c.Dir)
 }
 
 func keyText(key seal.Key) []byte { return append(hex.AppendEncode(nil, key[:]), '\n') }
@@ -157,4 +159,13 @@ func writeNew(path string, data []byte, mode fs.FileMode) error {
 	}
 	_, err = f.Write(data)
 	return errors.Join(err, f.Close())
+}
+
+// syncAll makes what writeNew has written under a path outlast a power cut. One call serves thousands of nodes' keys.
+func syncAll(path string) error {
+	f, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(os.NewSyscallError("syncfs", unix.Syncfs(int(f.Fd()))), f.Close())
 }

@@ -56,11 +56,11 @@ func (c *Config) SignIn() (*SignIn, error) {
 }
 
 func parseSignIn(data []byte) (*SignIn, error) {
-	mapping, err := onlyMapping(data, "this is no file for sign-in, which needs an issuer and a client_id")
+	mapping, err := onlyMapping(data, text.ExplainSecretYAML, "this is no file for sign-in, which needs an issuer and a client_id")
 	if err != nil {
 		return nil, err
 	}
-	in := &SignIn{Scopes: []string{"profile", "groups"}, NameClaim: "preferred_username", GroupsClaim: "groups"}
+	in := &SignIn{Scopes: []string{"profile", "groups"}, GroupsClaim: "groups"}
 	session := defaultSession.String()
 	fields := []field{{key: "issuer", value: &in.Issuer}, {key: "client_id", value: &in.ClientID}}
 	for key, value := range map[string]any{
@@ -86,6 +86,9 @@ func parseSignIn(data []byte) (*SignIn, error) {
 	}
 	if strings.ContainsAny(in.Domain, "@ ") {
 		return nil, fieldError{"domain", lines["domain"], errors.New("want only what follows the @, such as example.org")}
+	}
+	if in.NameClaim == "" { // at some providers people can edit each of the usual claims, and so take another's name
+		return nil, errors.New("name_claim is missing: name a claim that people cannot edit at your provider, such as preferred_username, email or sub")
 	}
 	if len(slices.Concat(in.Admin, in.Operator, in.Viewer, in.Researcher)) == 0 {
 		return nil, errors.New("no group has a role; list some under admin, operator, viewer or researcher")

@@ -5,12 +5,13 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 )
 
 func TestTheFileForSignInNamesItsFaults(t *testing.T) {
-	const rest = "client_id: wattlease\noperator: [operators]\n"
+	const rest = "client_id: wattlease\noperator: [operators]\nname_claim: sub\n"
 	const good = "issuer: https://login.example.org\n" + rest
 	c := &Config{Dir: t.TempDir()}
 	if err := os.Mkdir(filepath.Dir(c.SignInFile()), 0o700); err != nil {
@@ -18,22 +19,23 @@ func TestTheFileForSignInNamesItsFaults(t *testing.T) {
 	}
 	for file, want := range map[string]string{
 		good: "<nil>",
-		"\uFEFF" + strings.ReplaceAll(good, "\n", "\r\n"): "<nil>",
-		"issuer: http://[::1]:3000\n" + rest:              "<nil>",
-		"issuer: http://login.example.org\n" + rest:       "line 1: issuer: want an address",
-		"issuer: login.example.org\n" + rest:              "line 1: issuer: want an address",
-		"issuer: https://a.example\nclient_id: x\n":       "no group has a role",
-		rest:                          "issuer is missing",
-		"":                            "needs an issuer",
-		good + "operator: [more]\n":   "line 4: operator: already given on line 3",
-		good + "admin: admins\n":      "line 4: admin: want a list",
-		good + "admin: [a, '']\n":     "line 4: admin: has an empty value",
-		good + "name_claim: ''\n":     "line 4: name_claim: has an empty value",
-		good + "scheduler: [slurm]\n": "line 4: scheduler: unknown key",
-		good + "session: 12\n":        "line 4: session: want a time",
-		good + "session: 169h\n":      "line 4: session: want a time",
-		good + "domain: '@lab'\n":     "line 4: domain: want only",
-		good + "client_secret: x\n":   "chmod 600",
+		"\uFEFF" + strings.ReplaceAll(good, "\n", "\r\n"):            "<nil>",
+		"issuer: http://[::1]:3000\n" + rest:                         "<nil>",
+		"issuer: http://login.example.org\n" + rest:                  "line 1: issuer: want an address",
+		"issuer: login.example.org\n" + rest:                         "line 1: issuer: want an address",
+		"issuer: https://a.example\nclient_id: x\nname_claim: sub\n": "no group has a role",
+		rest:                        "issuer is missing",
+		"":                          "needs an issuer",
+		good + "operator: [more]\n": "line 5: operator: already given on line 3",
+		good + "admin: admins\n":    "line 5: admin: want a list",
+		good + "admin: [a, '']\n":   "line 5: admin: has an empty value",
+		good + "groups_claim: ''\n": "line 5: groups_claim: has an empty value",
+		strings.TrimSuffix(good, "name_claim: sub\n"): "name_claim is missing",
+		good + "scheduler: [slurm]\n":                 "line 5: scheduler: unknown key",
+		good + "session: 12\n":                        "line 5: session: want a time",
+		good + "session: 169h\n":                      "line 5: session: want a time",
+		good + "domain: '@lab'\n":                     "line 5: domain: want only",
+		good + "client_secret: x\n":                   "chmod 600",
 	} {
 		if err := errors.Join(os.WriteFile(c.SignInFile(), []byte(file), 0o600), os.Chmod(c.SignInFile(), 0o644)); err != nil {
 			t.Fatal(err)
@@ -41,5 +43,32 @@ func TestTheFileForSignInNamesItsFaults(t *testing.T) {
 		if _, err := c.SignIn(); !strings.Contains(fmt.Sprint(err), want) {
 			t.Errorf("%q: got %v, want %s", file, err, want)
 		}
+	}
+}
+
+func TestNoSlipInTheFileForSignInQuotesItsSecret(t *testing.T) {
+	const secret = "Zk3f8Qw1xTq9LmN27pRa"
+	lines := []string{"issuer: https://login.example.org", "client_id: wattlease", "client_secret: " + secret, "name_claim: sub", "admin: [admins]"}
+	var slips []func(string) string
+	for _, mark := range strings.Split(" |\t|*|&|!|!!|[|{|'|\"|@|%|- |? |\u00a0", "|") {
+		slips = append(slips, func(line string) string { return mark + line }, func(line string) string { return strings.Replace(line, ": ", ": "+mark, 1) })
+	}
+	for _, colon := range []string{":", " ", "=", " = ", "\n", ":\n", ": a: "} {
+		slips = append(slips, func(line string) string { return strings.Replace(line, ": ", colon, 1) }, func(line string) string { return strings.Replace(line, ": ", colon, 1) + ": x" })
+	}
+	refused := 0
+	for i := range lines {
+		for _, slip := range slips {
+			spoilt := slices.Clone(lines)
+			spoilt[i] = slip(lines[i])
+			if _, err := parseSignIn([]byte(strings.Join(spoilt, "\n"))); err != nil {
+				if refused++; strings.Contains(err.Error(), secret[2:10]) {
+					t.Errorf("%q gives: %v", spoilt[i], err)
+				}
+			}
+		}
+	}
+	if refused < len(lines)*len(slips)/2 {
+		t.Errorf("only %d slips were refused", refused)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
+	"regexp"
 	"strings"
 )
 
@@ -20,7 +21,22 @@ func ReadToken(path string) (string, error) {
 }
 
 // WriteToken makes a new file that ReadToken accepts.
-func WriteToken(path, token string) error { return writeNew(path, []byte(token+"\n"), 0o600) }
+func WriteToken(path, token string) error {
+	if err := writeNew(path, []byte(token+"\n"), ownerOnly); err != nil {
+		return err
+	}
+	return syncAll(path)
+}
+
+var tokenOrSession = regexp.MustCompile(`wl_[A-Z2-7]{26}|wls_[\w-]+\.[\w-]{43}`)
+
+// HideTokens takes every token and session out of a text that was given one by mistake. What stands in its place is a valid name.
+func HideTokens(s string) string {
+	if !strings.Contains(s, "wl") { // as nearly all do not, and a list of jobs has many
+		return s
+	}
+	return tokenOrSession.ReplaceAllString(s, "HIDDEN_TOKEN")
+}
 
 // PassPrefix begins every Pass.
 const PassPrefix = "wattlease-pass/"

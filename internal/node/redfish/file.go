@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -105,8 +106,7 @@ func parse(data []byte, dir string) (*File, error) {
 	var documents []yaml.Node
 	switch err := yaml.Load(data, &documents, yaml.WithAllDocuments()); {
 	case err != nil:
-		line, cause := text.ExplainYAML(err, data)
-		cause, _, _ = strings.Cut(cause, ", in or just before") // the line may hold a secret
+		line, cause := text.ExplainSecretYAML(err, data)
 		return nil, fmt.Errorf("line %d: %s", line, cause)
 	case len(documents) != 1:
 		return nil, errors.New("the file must be one YAML document, with at least nodes, address, user and password_file")
@@ -153,7 +153,7 @@ func loadKeys(node *yaml.Node, into any, more ...string) error {
 		case key == "mode":
 			return fmt.Errorf("line %d: a node's mode is that of its type in cluster.yaml, unless `enforce: HOSTLIST` at the top of this file names it", value.Line)
 		case !slices.Contains(keys, key):
-			return fmt.Errorf("line %d: there is no key %.40q here: the keys are %s", value.Line, key, strings.Join(keys, ", "))
+			return fmt.Errorf("line %d: there is no key %.40q here: the keys are %s", value.Line, text.Key(key), strings.Join(keys, ", "))
 		case value.ShortTag() == "!!null" && key != "enforce" && key != "retired":
 			return fmt.Errorf("line %d: %s has no value", value.Line, key)
 		}
@@ -197,7 +197,10 @@ func (f *File) add(s settings, dir string) error {
 			t.System = s.Systems[i%perBMC]
 		}
 		if file := t.Access.PasswordFile; !checked[file] {
-			if _, err := bmc.ReadPassword(file); err != nil {
+			_, err := bmc.ReadPassword(file)
+			if unread, ok := errors.AsType[*fs.PathError](err); ok { // the name may be the password itself
+				return fmt.Errorf("password_file of %s: %w; give the name of a file that holds the password, in %s or with its whole path", name, unread.Err, dir)
+			} else if err != nil {
 				return fmt.Errorf("password_file: %w", err)
 			}
 			checked[file] = true

@@ -30,6 +30,8 @@ func TestTheFileNamesEachNodesBMCOrSaysWhatIsWrong(t *testing.T) {
 		`nodes: a|address: "{name}"`:                                                                     "only {node} and {number}",
 		`nodes: a|address: "u:secret@x"`:                                                                 "must not hold an account",
 		`nodes: a|address: x|password: secret`:                                                           "line 5: a password is kept out",
+		`nodes: a|address: x|password: *secret`:                                                          "must be in quotes",
+		`address: x|groups:|- {nodes: a, password_file: secret}`:                                         "password_file of a: no such file",
 		`nodes: a|address: x|adders: y`:                                                                  `no key "adders"`,
 		`nodes: a|address: x|late: 30`:                                                                   "with its unit",
 		`nodes: a|address: x|ca_file:`:                                                                   "ca_file has no value",

@@ -70,7 +70,7 @@ type Problem struct { //nolint:errname // the published schema's name for it
 	Status     int    `json:"status" doc:"The HTTP status"`
 	Code       string `json:"code" enum:"invalid,unauthorized,forbidden,not_found,refused,rate_limited,late,not_leader,unknown"`
 	Message    string `json:"message" doc:"What went wrong and what to do next"`
-	Cause      string `json:"cause,omitempty" enum:"invalid,not_found,under_floors,overlap,enclave_size,above_feed,still_heard,conflict,not_owner,not_now,upgrade_unfinished" doc:"Set when the cluster's state refused a change"`
+	Cause      string `json:"cause,omitempty" enum:"invalid,not_found,under_floors,overlap,enclave_size,above_feed,still_heard,conflict,not_owner,not_now,upgrade_unfinished,session_over,session_recovered,session_rehearsed" doc:"Set when the cluster's state refused a change, or a session"`
 	LowestCapW int64  `json:"lowest_cap_w,omitempty" doc:"With under_floors: the lowest cap that would fit"`
 
 	Circuit      string `json:"circuit,omitempty" doc:"With under_floors, in place of lowest_cap_w: the circuit that the floors do not fit"`

@@ -1,5 +1,7 @@
 package api
 
+import "time"
+
 // SignInOffer says whether a root has a provider at which people can sign in.
 type SignInOffer struct {
 	Offered bool `json:"offered"`
@@ -14,9 +16,19 @@ type SignInCode struct {
 	ExpiresInS int    `json:"expires_in_s"`
 }
 
+// ProviderWait is the most that a root waits for its provider in one step, which takes up to four requests.
+const ProviderWait = 12 * time.Second
+
+// The causes for which a session is refused. After either of the last two it may still work at other roots.
+const (
+	SessionOver      = "session_over"
+	SessionRecovered = "session_recovered"
+	SessionRehearsed = "session_rehearsed"
+)
+
 // FinishSignIn asks whether a code has been approved.
 type FinishSignIn struct {
-	DeviceCode string `json:"device_code" minLength:"1" maxLength:"8192"`
+	DeviceCode string `json:"device_code" minLength:"1" maxLength:"12288"`
 }
 
 // SignedIn has a session's token, or else says why to ask again.

@@ -162,7 +162,7 @@ func (c *caller) recheck(r *root.Root) error {
 	case c.tokenless:
 		return checkRecovering(r.State().Doubts)
 	case c.shown.session != nil:
-		return c.shown.checkSession(r.State().Epoch, r.State().Endings, r.TokenTime())
+		return c.shown.checkSession(&r.State().Machine, r.State().Endings, r.TokenTime())
 	case !c.vouched && c.Fingerprint() == onTrust(r): // it was admitted by the accounts from before the recovery
 		return root.ErrNotLeader
 	}

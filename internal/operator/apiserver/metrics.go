@@ -59,7 +59,7 @@ func (s *server) serveMetrics(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	if problem := s.permit(r.Context(), scrapers, account); problem != nil {
-		writeProblem(w, problem)
+		writeProblem(w, s.noteDenial(account.Name, r.URL.Path, problem))
 		return
 	}
 	captured, err := s.captureScrape(r.Context())

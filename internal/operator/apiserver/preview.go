@@ -60,6 +60,9 @@ func (s *server) preview(ctx context.Context, q *queued) (api.Saved, error) {
 		return api.Saved{}, s.refused(ctx, &q.Request, now.refusal, 0)
 	}
 	c.seen = &now.Stamp
+	if !staff.allow(c.Role) { // a researcher may sign out, and may know nothing of the machine
+		return api.Saved{}, nil
+	}
 	saved := api.Saved{Revision: now.Changed, Note: now.note}
 	err = s.withDetail(ctx, func(d *detail) error {
 		if !d.Complete() {

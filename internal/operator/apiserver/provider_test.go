@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/netip"
 	"os"
+	"strings"
 	"sync"
 	"time"
 
@@ -46,6 +47,9 @@ func (r rig) startProvider() *provider {
 }
 
 func (r rig) configure(p *provider, lines string) {
+	if !strings.Contains(lines, "name_claim") {
+		lines += "name_claim: preferred_username\n"
+	}
 	for _, root := range r.Roots {
 		must(0, os.WriteFile(root.Cluster.SignInFile(), []byte("issuer: "+p.issuer+"\nclient_id: wattlease\n"+lines), 0o600))
 	}

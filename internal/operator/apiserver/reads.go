@@ -17,16 +17,20 @@ import (
 
 type none = struct{}
 
+// noteDenial logs a read that is beyond the caller's role, and returns the problem, which may be nil.
+func (s *server) noteDenial(actor, path string, problem *api.Problem) *api.Problem {
+	if problem != nil && problem.Code == api.CodeForbidden && s.deniedReads.admit(actor) {
+		s.deniedReads.writeCall(actor, path)
+	}
+	return problem
+}
+
 // registerRead describes a GET, and checks its caller before it is answered.
 func registerRead[In, Out any](s *server, op huma.Operation, who *access, read func(context.Context, *In) (*answer[Out], error)) {
 	op.Method, op.Description = http.MethodGet, "Roles: "+who.String()+"."
 	beforeParsing(&op, func(r *http.Request) *api.Problem {
 		c := callerOf(r.Context())
-		problem := s.permit(r.Context(), who, c.describe())
-		if problem != nil && problem.Code == api.CodeForbidden && s.deniedReads.admit(c.Name) {
-			s.deniedReads.writeCall(c.Name, op.Path)
-		}
-		return problem
+		return s.noteDenial(c.Name, op.Path, s.permit(r.Context(), who, c.describe()))
 	})
 	huma.Register(s.api, op, func(ctx context.Context, in *In) (*huma.StreamResponse, error) {
 		if problem := s.refuseAtSite(op.Path); problem != nil {
@@ -34,7 +38,7 @@ func registerRead[In, Out any](s *server, op huma.Operation, who *access, read f
 		}
 		a, err := read(ctx, in)
 		if err != nil {
-			return nil, s.undone(err)
+			return nil, s.noteDenial(callerOf(ctx).Name, op.Path, s.undone(err))
 		}
 		if problem := holdMemory(ctx, cap(a.plain)); problem != nil {
 			return nil, problem

@@ -1,7 +1,9 @@
 package apiserver_test
 
 import (
+	"fmt"
 	"net/http"
+	"net/url"
 	"slices"
 	"strings"
 	"testing"
@@ -58,6 +60,48 @@ func TestOtherUsersJobsChangeNoAnswerToAResearcher(t *testing.T) {
 			}
 		}
 		r.want(1, r.AdminToken, "/v1/usage?by=user", "", http.StatusOK, "anabel")
+	})
+}
+
+func TestACursorAndAPreviewTellAResearcherNothingOfOthers(t *testing.T) {
+	withProvider(t, func(t *testing.T, r rig, p *provider) {
+		r.StartNodes()
+		token := r.session(p, "ana", api.RoleResearcher)
+		run := func(user string, ids ...string) {
+			for _, id := range ids {
+				r.startJob(user, id, "train", "n001", api.JobRange{})
+				time.Sleep(2 * time.Second)
+				r.endJobs(id)
+			}
+			time.Sleep(10 * time.Second)
+		}
+		page := func(after string) api.FoundRuns {
+			return parse[api.FoundRuns](r.want(1, token, "/v1/runs?limit=1&after="+url.QueryEscape(after), "", http.StatusOK, ""))
+		}
+		run("ana", "1", "2")
+		before := page("")
+		run("bob", "3", "4")
+		if after := page(""); after.Next != before.Next || before.Next == "" {
+			t.Errorf("the cursor went from %q to %q", before.Next, after.Next)
+		}
+		run("ana", "5")
+		if last := page(before.Next); before.Runs[0].ID != "2" || len(last.Runs) != 1 || last.Runs[0].ID != "1" || last.Next != "" {
+			t.Errorf("the pages are %+v and %+v", before, last)
+		}
+		if answer := r.want(1, token, "/v1/sign-out", `{"dry_run":true}`, http.StatusOK, ""); strings.Contains(answer, "_w") {
+			t.Errorf("a preview tells of the machine: %s", answer)
+		}
+	})
+}
+
+func TestAResearchersDenialsAreLogged(t *testing.T) {
+	withProvider(t, func(t *testing.T, r rig, _ *provider) {
+		for i, path := range []string{"/v1/runs?user=bob", "/v1/usage?by=account", "/v1/why?subject=n001&kind=node", "/metrics"} {
+			name := fmt.Sprint("reader", i)
+			if r.want(1, r.Token(name, api.RoleResearcher), path, "", http.StatusForbidden, ""); !strings.Contains(r.Log.String(), "actor="+name) {
+				t.Errorf("the denial of %s is in no log", path)
+			}
+		}
 	})
 }
 

@@ -39,7 +39,7 @@ func (s *server) findRuns(ctx context.Context, in *api.RunQuery) (a *answer[api.
 		if err != nil {
 			return problemf(api.CodeInvalid, "%v", err)
 		}
-		found, err := searchArchive(*search, unsaved.Runs, s.root.Jobs())
+		found, err := searchArchive(*search, unsaved.Runs, s.root.Jobs(), callerOf(ctx).Role == api.RoleResearcher)
 		if err != nil {
 			return unreadable(err)
 		}
@@ -49,10 +49,14 @@ func (s *server) findRuns(ctx context.Context, in *api.RunQuery) (a *answer[api.
 	return a, err
 }
 
-func searchArchive(fresh overview.Search, unsaved []billing.Record, archive *joblog.Keeper) (found api.FoundRuns, _ error) {
+func searchArchive(fresh overview.Search, unsaved []billing.Record, archive *joblog.Keeper, onlyOwn bool) (found api.FoundRuns, _ error) {
 	err := archive.Search(func(extent joblog.Extent, sift joblog.Sift) error {
 		search := fresh
-		err := search.Gather(unsaved, extent.Moved, extent.Days, func(day joblog.Day) ([]billing.Record, error) { return sift(day, search.MayFit, search.Fits) })
+		fitting := func(day joblog.Day) ([]billing.Record, error) { return sift(day, search.MayFit, search.Fits) }
+		err := search.Gather(unsaved, extent.Moved, extent.Days, fitting)
+		if err == nil && onlyOwn {
+			err = search.HideLastRecord(unsaved, extent.Moved, extent.Days, fitting)
+		}
 		found = search.Answer(extent)
 		return err
 	})

@@ -45,32 +45,40 @@ func (c credential) sessionAccount() state.Account {
 // valid returns the account of a credential that works.
 func (c credential) valid(seen *overview.Stamp) (state.Account, error) {
 	if c.session != nil {
-		return c.sessionAccount(), c.checkSession(seen.Epoch, seen.Endings, seen.TokenTime)
+		return c.sessionAccount(), c.checkSession(&seen.Machine, seen.Endings, seen.TokenTime)
 	}
 	account, err := validAccount(seen.Accounts, c.hash, seen.TokenTime)
 	if c.foreign && account.Name == "" {
-		err = badSession("is not one of this cluster's")
+		err = badSession("", "is not one of this cluster's")
 	}
 	return account, err
 }
 
-func (c credential) checkSession(epoch uint64, endings state.Endings, now time.Time) error {
+func (c credential) checkSession(m *state.Machine, endings state.Endings, now time.Time) error {
 	switch account := c.sessionAccount(); {
-	case c.session.Epoch != epoch: // the recovery may have lost its ending
-		return problemf(api.CodeUnauthorized, "the session ended when the roots were recovered. Sign in again once an admin has said `wattlease confirm`; "+
+	case c.session.Epoch != m.Epoch && m.Rehearsal:
+		return refuseSession(api.SessionRehearsed, "these roots are a rehearsal, and take no session of the live cluster's; name admin.token with --token-file")
+	case c.session.Epoch != m.Epoch: // the recovery may have lost its ending
+		return refuseSession(api.SessionRecovered, "the session ended when the roots were recovered. Sign in again once an admin has said `wattlease confirm`; "+
 			"to say that yourself, name admin.token with --token-file, or run `wattlease logout` first")
 	case endings.Have(account.Name, account.Fingerprint(), c.session.Revision):
-		return badSession("was ended")
+		return badSession(api.SessionOver, "was ended")
 	case now.IsZero():
 		return root.ErrNoTime
 	case account.Expired(now):
-		return badSession("expired at " + time.UnixMilli(account.Expires).UTC().Format(time.RFC3339))
+		return badSession(api.SessionOver, "expired at "+time.UnixMilli(account.Expires).UTC().Format(time.RFC3339))
 	}
 	return nil
 }
 
-func badSession(why string) *api.Problem {
-	return problemf(api.CodeUnauthorized, "the session %s; sign in again, as with `wattlease login`, or drop it with `wattlease logout`", why)
+func badSession(cause, why string) *api.Problem {
+	return refuseSession(cause, "the session "+why+"; sign in again, as with `wattlease login`, or drop it with `wattlease logout`")
+}
+
+func refuseSession(cause, message string) *api.Problem {
+	problem := problemf(api.CodeUnauthorized, "%s", message)
+	problem.Cause = cause
+	return problem
 }
 
 // mostPasses bounds the sessions that a root remembers.

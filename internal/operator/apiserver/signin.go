@@ -3,6 +3,7 @@ package apiserver
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"net/http"
 	"os"
@@ -53,11 +54,13 @@ func registerOpen[In, Out any](s *server, method, path, id, summary string, serv
 }
 
 func (s *server) startSignIn(ctx context.Context, _ *none) (code api.SignInCode, _ error) {
-	err := s.withProvider(ctx, func(ctx context.Context, p *signin.Provider, _ *overview.Stamp) (err error) {
-		code, err = p.Start(ctx)
+	err := s.withProvider(ctx, func(ctx context.Context, p *signin.Provider, seen *overview.Stamp) (err error) {
+		if code, err = p.Start(ctx); err == nil {
+			code.DeviceCode = s.sessions.key.SignCode(signin.Code{Device: code.DeviceCode, Epoch: seen.Epoch, Revision: seen.Revision})
+		}
 		return err
 	})
-	if errors.Is(err, signin.ErrNoAnswer) {
+	if errors.Is(err, signin.ErrNoAnswer) || errors.Is(err, signin.ErrSlowDown) {
 		return code, problemf(api.CodeRefused, "%v. Tokens and earlier sessions still work", err)
 	}
 	return code, s.signInProblem(err, api.CodeRefused)
@@ -65,13 +68,21 @@ func (s *server) startSignIn(ctx context.Context, _ *none) (code api.SignInCode,
 
 func (s *server) finishSignIn(ctx context.Context, in *struct{ Body api.FinishSignIn }) (signed api.SignedIn, _ error) {
 	err := s.withProvider(ctx, func(ctx context.Context, p *signin.Provider, seen *overview.Stamp) error {
-		person, err := p.Finish(ctx, in.Body.DeviceCode, seen.TokenTime)
+		code, isOwn := s.sessions.key.OpenCode(in.Body.DeviceCode)
+		if !isOwn || code.Epoch != seen.Epoch {
+			return errors.New("the code is not from these roots, or is from before their recovery; sign in again")
+		}
+		person, err := p.Finish(ctx, code.Device, seen.TokenTime)
 		if err != nil {
 			return err
 		}
-		session := signin.Session{Person: person, At: seen.TokenTime.UnixMilli(), Expires: seen.TokenTime.Add(p.SessionLength()).UnixMilli(), Epoch: seen.Epoch, Revision: seen.Revision}
-		signed.Token = s.sessions.key.Sign(session)
-		c, _ := s.credentialOf(signed.Token)
+		session := signin.Session{Person: person, At: seen.TokenTime.UnixMilli(), Expires: seen.TokenTime.Add(p.SessionLength()).UnixMilli(), Epoch: code.Epoch, Revision: code.Revision}
+		token := s.sessions.key.Sign(session)
+		c, _ := s.credentialOf(token)
+		if c.checkSession(&seen.Machine, seen.Endings, seen.TokenTime) != nil {
+			return fmt.Errorf("the sessions of %s were ended after this code was made; sign in again", person.Name)
+		}
+		signed.Token = token
 		signed.Account = new(overview.DescribeAccount(c.sessionAccount()))
 		s.sessions.note(c)
 		s.log.Info("a person signed in", "actor", signed.Account.Name, "role", person.Role, "until", signed.Account.Expires)
@@ -96,15 +107,14 @@ func (s *server) signInProblem(err error, code string) error {
 
 // withProvider takes a step of a sign-in, if the cluster's state allows sessions.
 func (s *server) withProvider(ctx context.Context, step func(context.Context, *signin.Provider, *overview.Stamp) error) error {
-	if _, taken := s.signIns.Take(limit.ConnOf(ctx).Address, 1, 0); !taken {
+	if _, taken := s.signIns.Take(ctx.Value(signInCallerKey{}).(string), 1, 0); !taken {
 		return overLimit(ctx, "too many sign-ins are under way")
 	}
-	id := s.root.Replicas().ID
 	config, err := s.root.Cluster().SignIn()
 	if errors.Is(err, fs.ErrNotExist) {
-		return problemf(api.CodeRefused, "sign-in is not set up: root %d has no roots/sign-in.yaml. Use a token, or ask an admin to put that file on every root", id)
+		return problemf(api.CodeRefused, "sign-in is not set up: root %d has no roots/sign-in.yaml. Use a token, or ask an admin to put that file on every root", s.root.Replicas().ID)
 	} else if err != nil {
-		return problemf(api.CodeRefused, "root %d cannot use its file for sign-in: %v", id, err)
+		return s.unusableFile(err)
 	}
 	seen, err := s.confirmed.fresh(ctx)
 	switch {
@@ -112,8 +122,6 @@ func (s *server) withProvider(ctx context.Context, step func(context.Context, *s
 		return s.undone(err)
 	case seen.TokenTime.IsZero():
 		return s.undone(root.ErrNoTime)
-	case seen.Format < state.Format6: // an older root would deny a session's changes that the others apply
-		return problemf(api.CodeRefused, "sign-in needs every root to run the new version; use a token until then")
 	case seen.Doubts.Has(state.DoubtKeys):
 		return problemf(api.CodeRefused, "the roots were recovered, and nobody can sign in until an admin has said `wattlease confirm`")
 	}
@@ -121,11 +129,40 @@ func (s *server) withProvider(ctx context.Context, step func(context.Context, *s
 	if network := s.root.Network(); network != nil {
 		through = network.Dial
 	}
-	ctx, cancel := context.WithTimeout(ctx, signin.Patience)
+	web, err := signin.NewClient(config.CAFile, through)
+	if err != nil {
+		return s.unusableFile(err)
+	}
+	ctx, cancel := context.WithTimeout(ctx, api.ProviderWait)
 	defer cancel()
-	p, err := signin.Discover(ctx, config, through)
+	p, err := signin.Discover(ctx, config, web)
 	if err != nil {
 		return err
 	}
 	return step(ctx, p, seen)
+}
+
+// unusableFile gives the cause only to the log, since the caller has no token.
+func (s *server) unusableFile(cause error) error {
+	if s.deniedReads.admit("a person signing in") {
+		s.log.Warn("the file for sign-in cannot be used", "error", cause)
+	}
+	return problemf(api.CodeRefused, "root %d cannot use its roots/sign-in.yaml; that root's log says why", s.root.Replicas().ID)
+}
+
+// signInCallerHeader has the signed address of the caller whose step a root passes on.
+const signInCallerHeader = "Wattlease-Sign-In-Caller"
+
+type signInCallerKey struct{}
+
+// namingCaller has the leader charge a step to its caller's address, and not to that of the root which passed it on.
+func (s *server) namingCaller(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		address, passedOn := s.sessions.key.OpenCaller(r.Header.Get(signInCallerHeader))
+		if !passedOn {
+			address = limit.ConnOf(r.Context()).Address
+			r.Header.Set(signInCallerHeader, s.sessions.key.SignCaller(address))
+		}
+		next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), signInCallerKey{}, address)))
+	})
 }

@@ -6,6 +6,8 @@ import (
 	"crypto/elliptic"
 	"crypto/rand"
 	"encoding/base64"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -17,6 +19,8 @@ import (
 	"github.com/go-jose/go-jose/v4"
 
 	"wattlease/internal/operator/api"
+	"wattlease/internal/operator/client"
+	"wattlease/internal/operator/signin"
 	"wattlease/internal/testutil/clustertest"
 )
 
@@ -111,7 +115,9 @@ func TestAWrongIssuerAudienceOrSignatureGetsNothing(t *testing.T) {
 
 func TestTheFileSaysWhereNamesAndGroupsComeFrom(t *testing.T) {
 	withProvider(t, func(t *testing.T, r rig, p *provider) {
-		p.change(func() { p.userinfo = claims{"sub": "1", "groups": []string{"viewers"}, "preferred_username": "admin"} })
+		p.change(func() {
+			p.userinfo = claims{"sub": "1", "groups": []string{"viewers"}, "preferred_username": "admin", "email": "cy@keller.example", "email_verified": true}
+		})
 		const byMail = "name_claim: email\ndomain: keller.example\n"
 		for _, c := range []struct {
 			lines string
@@ -126,7 +132,9 @@ func TestTheFileSaysWhereNamesAndGroupsComeFrom(t *testing.T) {
 			{byMail, claims{"email": "ben@keller.example"}, "not verified"},
 			{byMail, claims{"email": "ben@\u212Aeller.example", "email_verified": true}, "does not end in"},
 			{byMail, claims{"email": "ben@other.example@keller.example", "email_verified": true}, "does not end in"},
-			{"sesion: 1h\n", nil, "line 7: sesion: unknown key"},
+			{byMail, claims{"email": "cy@keller.example"}, "user:cy operator"}, // only its userinfo says that it is verified
+			{"ca_file: private-path\n", nil, "that root's log says why"},
+			{"sesion: 1h\n", nil, "that root's log says why"},
 		} {
 			r.configure(p, groupsOfRoles+c.lines)
 			signed, err := r.signInWith(p, p.vouch(c.said))
@@ -134,9 +142,12 @@ func TestTheFileSaysWhereNamesAndGroupsComeFrom(t *testing.T) {
 			if err == nil {
 				got = signed.Account.Name + " " + signed.Account.Role
 			}
-			if !strings.Contains(got, c.want) {
+			if !strings.Contains(got, c.want) || strings.Contains(got, "private-path") {
 				t.Errorf("%q with %v: got %s, want %s", c.lines, c.said, got, c.want)
 			}
+		}
+		if !strings.Contains(r.Log.String(), "line 7: sesion: unknown key") {
+			t.Error("no root's log says why")
 		}
 	})
 }
@@ -185,6 +196,80 @@ func TestSessionsExpireAndCanBeEnded(t *testing.T) {
 		r.wantEverywhere(short, http.StatusOK, "")
 		time.Sleep(5 * time.Second)
 		r.wantEverywhere(short, http.StatusUnauthorized, "expired at")
+	})
+}
+
+func TestAnApprovalFromBeforeARevocationGivesNoSession(t *testing.T) {
+	withProvider(t, func(t *testing.T, r rig, p *provider) {
+		p.change(func() { p.idToken = p.vouch(nil) })
+		signed, err := r.Client("").SignIn(t.Context(), func(api.SignInCode) { must(r.Admin.RevokeToken(t.Context(), api.RevokeToken{Name: "user:ana"})) })
+		if signed.Token != "" || !strings.Contains(fmt.Sprint(err), "were ended after this code was made") {
+			t.Errorf("got %+v and %v", signed, err)
+		}
+		r.want(1, "", "/v1/sign-in/finish", `{"device_code":"secret"}`, http.StatusForbidden, "not from these roots") // the provider's own has no date
+	})
+}
+
+func TestASignOutAtARehearsalDoesNotSucceed(t *testing.T) {
+	withProvider(t, func(t *testing.T, r rig, p *provider) {
+		token, m := r.session(p, "ana", api.RoleAdmin), machines{r.Cluster, t}
+		backup := m.backUp()
+		for _, root := range r.Roots {
+			root.Rehearse = true
+		}
+		m.recover(backup)
+		if problem, _ := errors.AsType[*api.Problem](r.Client(token).SignOut(t.Context())); problem == nil || problem.Cause != api.SessionRehearsed {
+			t.Errorf("got %+v", problem)
+		}
+	})
+}
+
+func TestASlowOrBusyProviderStillSignsPeopleIn(t *testing.T) {
+	withProvider(t, func(t *testing.T, r rig, p *provider) {
+		var polls []time.Time
+		p.change(func() {
+			p.instead["/token"] = func(w http.ResponseWriter, _ *http.Request) {
+				if polls = append(polls, time.Now()); len(polls) == 1 {
+					http.Error(w, `{"error":"slow_down"}`, http.StatusTooManyRequests)
+					return
+				}
+				time.Sleep(3 * time.Second)
+				fmt.Fprintf(w, `{"id_token":%q}`, p.vouch(nil))
+			}
+			p.instead["/keys"] = func(w http.ResponseWriter, _ *http.Request) {
+				time.Sleep(3 * time.Second)
+				_ = json.NewEncoder(w).Encode(jose.JSONWebKeySet{Keys: []jose.JSONWebKey{{Key: p.key.Public()}}})
+			}
+		})
+		if _, err := r.signInWith(p, ""); err != nil || polls[1].Sub(polls[0]) < 10*time.Second { // of virtual time
+			t.Errorf("got %v, after polls at %v", err, polls)
+		}
+	})
+}
+
+func TestOneAddressHasOneShareOfSignInsThroughAllRoots(t *testing.T) {
+	withProvider(t, func(t *testing.T, r rig, _ *provider) {
+		follower := r.leader()%3 + 1
+		key := signin.Key(must(r.Config.SessionKey()))
+		ca := must(r.Config.CA())
+		transport := client.NewTransport(ca)
+		transport.DialContext = r.Host.Dial
+		defer transport.CloseIdleConnections()
+		startFrom := func(caller string) int {
+			request := must(http.NewRequestWithContext(t.Context(), http.MethodPost, "https://"+r.Config.Roots[follower-1]+"/v1/sign-in/start", nil))
+			request.Header.Set("Wattlease-Sign-In-Caller", caller)
+			answer := must(transport.RoundTrip(request))
+			must(0, answer.Body.Close())
+			return answer.StatusCode
+		}
+		for i := 0; startFrom(fmt.Sprint("forged", i)) == http.StatusOK; i++ {
+			if i > 250 {
+				t.Fatal("a caller can choose its address")
+			}
+		}
+		if status := startFrom(key.SignCaller("192.0.2.1")); status != http.StatusOK {
+			t.Errorf("another caller, through the same root, got %d", status)
+		}
 	})
 }
 

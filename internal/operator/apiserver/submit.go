@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"errors"
 	"net/http"
+	"reflect"
 	"strings"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -32,6 +33,7 @@ func post[T any, P changeBody[T]](s *server, path string, kind state.Kind, summa
 		Summary: summary, Description: "Roles: " + who.String() + ".",
 	})
 	toRequest := func(ctx context.Context, body P) state.Request {
+		hideTokens(reflect.ValueOf(body))
 		common, actor := body.Common(), callerOf(ctx).Name
 		request := state.Request{Kind: kind, Actor: actor, Token: callerOf(ctx).token(), Reason: strings.TrimSpace(common.Reason), IfRevision: common.IfRevision, At: s.root.Now().UnixMilli()}
 		request.Arrived, request.Waited = request.At, callerOf(ctx).waited

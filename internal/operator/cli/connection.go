@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"strings"
+	"syscall"
 	"time"
 
 	"wattlease/internal/config/cluster"
@@ -58,17 +59,31 @@ func (f *Connection) token(config *cluster.Config) (string, error) {
 	if f.Anonymous {
 		return "", nil
 	}
-	if token := strings.TrimSpace(os.Getenv("WATTLEASE_TOKEN")); token != "" && f.TokenFile == "" {
-		return token, nil
+	if token, err := f.givenToken(); token != "" || err != nil {
+		return token, err
 	}
-	path := f.TokenFile
-	if path == "" && !f.Unattended {
-		path = existingSession(config)
+	if f.Unattended {
+		return readToken(config.AdminTokenFile())
 	}
-	path = cmp.Or(path, config.AdminTokenFile())
+	session, err := ownSession(config)
+	if err != nil {
+		return "", err
+	}
+	return readToken(cmp.Or(session, config.AdminTokenFile()))
+}
+
+// givenToken returns the token or the session that a flag or the environment gives, or "".
+func (f *Connection) givenToken() (string, error) {
+	if f.TokenFile != "" {
+		return readToken(f.TokenFile)
+	}
+	return strings.TrimSpace(os.Getenv("WATTLEASE_TOKEN")), nil
+}
+
+func readToken(path string) (string, error) {
 	token, err := cluster.ReadToken(path)
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) || err == nil && token == "" {
-		err = &exitError{exitDenied, fmt.Sprintf("no token can be read from %s; sign in with `wattlease login`, name yours with --token-file, or ask an admin to run `wattlease token create`", path)}
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.ENAMETOOLONG) || err == nil && token == "" {
+		err = &exitError{exitDenied, fmt.Sprintf("no token can be read from %s; sign in with `wattlease login`, name yours with --token-file, or ask an admin to run `wattlease token create`", cluster.HideTokens(path))}
 	}
 	return token, err
 }

@@ -4,41 +4,39 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 
 	"wattlease/internal/config/cluster"
 	"wattlease/internal/operator/api"
 	"wattlease/internal/operator/client"
+	"wattlease/internal/operator/signin"
 )
 
-// existingSession returns the file of this user's session with a cluster, or "".
-func existingSession(config *cluster.Config) string {
-	path, err := config.SessionFile()
-	if _, missing := os.Stat(path); err != nil || missing != nil {
-		return ""
+// ownSession returns the file of this user's session with a cluster, or "". One that cannot be used is an error, or admin.token would take its place.
+func ownSession(config *cluster.Config) (string, error) {
+	path, hasOtherKeys, err := config.FindSession()
+	switch {
+	case err != nil:
+		return "", &exitError{exitDenied, fmt.Sprintf("your session, if you have one, cannot be looked for: %v; mend that, or name a token with --token-file", err)}
+	case hasOtherKeys:
+		return "", &exitError{exitDenied, "your session is from before the cluster's keys were changed; sign in again with `wattlease login`, or drop it with `wattlease logout`"}
 	}
-	return path
+	return path, nil
 }
 
-func (f *Connection) sessionFile() (string, error) {
-	config, err := cluster.Load(f.Cluster)
-	if err != nil {
-		return "", err
-	}
-	return config.SessionFile()
-}
-
-// endSession has the roots end the session in a file.
-func (f *Connection) endSession(ctx context.Context, path string) error {
-	own := Connection{Cluster: f.Cluster, Timeout: f.Timeout, TokenFile: path}
-	c, err := own.Client()
+// endSession has the roots end the session that a connection shows.
+func endSession(ctx context.Context, f Connection) error {
+	c, err := f.Client()
 	if err != nil {
 		return err
 	}
 	defer c.Close()
 	return c.SignOut(ctx)
+}
+
+func (f *Connection) withTokenFile(path string) Connection {
+	return Connection{Cluster: f.Cluster, Timeout: f.Timeout, TokenFile: path}
 }
 
 type loginCmd struct{ common }
@@ -51,7 +49,11 @@ func (*loginCmd) Help() string {
 func (cmd *loginCmd) Run(ctx context.Context) error {
 	cmd.Anonymous = true
 	return cmd.run(func(c *client.Client) error {
-		path, err := cmd.sessionFile()
+		config, err := cluster.Load(cmd.Cluster)
+		if err != nil {
+			return err
+		}
+		path, err := config.SessionFile()
 		if err != nil {
 			return err
 		}
@@ -64,10 +66,12 @@ func (cmd *loginCmd) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if _, err := os.Stat(path); err == nil {
-			_ = cmd.endSession(ctx, path) // or else it expires
+		if earlier, hasOtherKeys, _ := config.FindSession(); hasOtherKeys {
+			_ = cluster.RemoveSession(earlier) // the new one comes first anyway
+		} else if earlier != "" && endSession(ctx, cmd.withTokenFile(earlier)) != nil {
+			notef("note: your earlier session could not be ended, so any copy of it may work until it expires")
 		}
-		if err := cluster.WriteSession(path, signed.Token); err != nil {
+		if err := config.WriteSession(path, signed.Token); err != nil {
 			return err
 		}
 		if cmd.TokenFile != "" || os.Getenv("WATTLEASE_TOKEN") != "" {
@@ -87,36 +91,67 @@ type logoutCmd struct {
 type signedOut struct {
 	Found bool `json:"found"`
 	Ended bool `json:"ended"`
+
+	refused bool // by these roots, which cannot end it
 }
 
-// Run keeps the file if the roots cannot be told, so that it can be run again.
+// Help is kong's longer description.
+func (*logoutCmd) Help() string {
+	return "It ends the session that --token-file or $WATTLEASE_TOKEN gives, and otherwise your own."
+}
+
 func (cmd *logoutCmd) Run(ctx context.Context) error {
-	path, err := cmd.sessionFile()
+	done, err := cmd.signOut(ctx)
 	if err != nil {
-		return Report(err, cmd.JSON)
-	}
-	_, err = os.Stat(path)
-	done := signedOut{Found: !errors.Is(err, fs.ErrNotExist)}
-	if done.Ended = done.Found && !cmd.Forget; done.Ended {
-		if err := cmd.endSession(ctx, path); err != nil {
-			code, cause := classify(err).Code, err.Error()
-			if silence, silent := errors.AsType[*client.NoAnswerError](err); silent {
-				code, cause = exitUnknown, silence.Silence()
-			}
-			return Report(&exitError{code, "the session may still work: " + cause + ". Try again, or delete only its file with --forget"}, cmd.JSON)
-		}
-	}
-	if err := os.Remove(path); err != nil && done.Found {
 		return Report(err, cmd.JSON)
 	}
 	return show(&cmd.common, done, func(p printer, done signedOut) {
 		switch {
 		case done.Ended:
 			p.linef("signed out")
+		case done.refused:
+			p.linef("the session's file is deleted. These roots do not take it, since they were recovered or have other keys; it would still work at any earlier roots that run")
 		case done.Found:
 			p.linef("the session's file is deleted; any copy of it works until it expires")
 		default:
 			p.linef("you were not signed in to this cluster")
 		}
 	})
+}
+
+// signOut keeps the file if the roots cannot be told, so that it can be run again.
+func (cmd *logoutCmd) signOut(ctx context.Context) (done signedOut, _ error) {
+	config, err := cluster.Load(cmd.Cluster)
+	if err != nil {
+		return done, err
+	}
+	if given, err := cmd.givenToken(); err != nil {
+		return done, err
+	} else if signin.IsSession(given) && !cmd.Forget {
+		return signedOut{Found: true, Ended: true}, mayStillWork(endSession(ctx, cmd.Connection))
+	}
+	path, hasOtherKeys, err := config.FindSession()
+	if done = (signedOut{Found: path != "", refused: hasOtherKeys}); !done.Found || err != nil {
+		return done, err
+	}
+	if !cmd.Forget && !hasOtherKeys {
+		err := endSession(ctx, cmd.withTokenFile(path))
+		problem, _ := errors.AsType[*api.Problem](err)
+		done.Ended, done.refused = err == nil, problem != nil && problem.Code == api.CodeUnauthorized && problem.Cause != api.SessionRehearsed
+		if !done.Ended && !done.refused {
+			return done, mayStillWork(err)
+		}
+	}
+	return done, cluster.RemoveSession(path)
+}
+
+func mayStillWork(err error) error {
+	if err == nil {
+		return nil
+	}
+	code, cause := classify(err).Code, err.Error()
+	if silence, silent := errors.AsType[*client.NoAnswerError](err); silent {
+		code, cause = exitUnknown, silence.Silence()
+	}
+	return &exitError{code, "the session may still work: " + cause + ". Try again, or delete only your own session's file with --forget"}
 }

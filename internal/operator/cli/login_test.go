@@ -15,25 +15,35 @@ import (
 func TestOnlyAttendedCommandsWithNoTokenOfTheirOwnUseTheSession(t *testing.T) {
 	t.Setenv("XDG_CONFIG_HOME", t.TempDir())
 	t.Setenv("WATTLEASE_TOKEN", "")
-	create := func() (*cluster.Config, string) {
-		config, admin, err := cluster.Create(cluster.Config{Dir: t.TempDir(), Roots: []string{"a:1", "b:1", "c:1"}, Nodes: "n1", Cap: 2000, Min: 1200, Max: 3100, EnclaveSize: 64})
+	create := func(roots ...string) (*cluster.Config, string) {
+		config, admin, err := cluster.Create(cluster.Config{Dir: t.TempDir(), Roots: roots, Nodes: "n1", Cap: 2000, Min: 1200, Max: 3100, EnclaveSize: 64})
 		if err != nil {
 			t.Fatal(err)
 		}
 		return config, admin
 	}
-	config, admin := create()
-	other, othersAdmin := create()
+	config, admin := create("a:1", "b:1", "c:1")
+	other, othersAdmin := create("d:1", "e:1", "f:1")
+	rekeyed, _ := create("a:1", "b:1", "c:1")
 	writeSession(t, config)
 	for flags, want := range map[Connection]string{
 		{Cluster: config.Dir}:                                     "session",
 		{Cluster: config.Dir, Unattended: true}:                   admin,
 		{Cluster: config.Dir, TokenFile: config.AdminTokenFile()}: admin,
 		{Cluster: other.Dir}:                                      othersAdmin,
+		{Cluster: rekeyed.Dir}:                                    "",
 	} {
 		if got, err := flags.Config(); got.Token != want {
 			t.Errorf("%+v: got %q and %v, want %q", flags, got.Token, err, want)
 		}
+	}
+	loop := filepath.Join(t.TempDir(), "loop") // which even root cannot read
+	t.Setenv("XDG_CONFIG_HOME", loop)
+	if err := os.Symlink(loop, loop); err != nil {
+		t.Fatal(err)
+	}
+	if got, err := (&Connection{Cluster: config.Dir}).Config(); err == nil || classify(err).Code != exitDenied {
+		t.Errorf("with a home that cannot be read: got %q and %v", got.Token, err)
 	}
 }
 
@@ -62,9 +72,14 @@ func TestALogoutThatNoRootAnswersKeepsTheSessionAndClaimsNothing(t *testing.T) {
 	}
 }
 
+func existingSession(config *cluster.Config) string {
+	path, _, _ := config.FindSession()
+	return path
+}
+
 func writeSession(t *testing.T, config *cluster.Config) string {
 	path, err := config.SessionFile()
-	if err := errors.Join(err, os.Mkdir(filepath.Dir(path), 0o700), cluster.WriteSession(path, "session")); err != nil {
+	if err := errors.Join(err, os.Mkdir(filepath.Dir(path), 0o700), config.WriteSession(path, "session")); err != nil {
 		t.Fatal(err)
 	}
 	return path

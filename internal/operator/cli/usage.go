@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -125,13 +126,14 @@ func (cmd *usageCmd) Run(ctx context.Context) error {
 		if !cmd.CSV {
 			return show(&cmd.common, report, unit.printUsage)
 		}
+		var totals []api.UsageRow
 		if cmd.Month != "" { // a program that adds up the rows of other days must not meet a total among them
-			report.Rows = append(report.Rows, totalRows(report)...)
+			totals = totalRows(report)
 			for _, remark := range remarksOnTotal(report) {
 				notef("note: %s", remark)
 			}
 		}
-		_, err = os.Stdout.WriteString(unit.usageCSV(report))
+		_, err = os.Stdout.WriteString(unit.usageCSV(report, totals...))
 		return err
 	})
 }
@@ -189,12 +191,16 @@ func (u energyUnit) printUsage(p printer, report api.UsageReport) {
 	}
 }
 
-func (u energyUnit) usageCSV(report api.UsageReport) string {
+func (u energyUnit) usageCSV(report api.UsageReport, totals ...api.UsageRow) string {
 	var table strings.Builder
 	fmt.Fprintf(&table, "%s,jobs,node_s,energy_%[2]s,throttled_node_s,withheld_%[2]s,gap_node_s,unwitnessed_node_s\n", report.By, strings.ToLower(cmp.Or(u.name, "J")))
-	for _, row := range report.Rows {
+	for i, row := range slices.Concat(report.Rows, totals) {
+		name := text.Cell(row.Name)
+		if row.Others || row.Name == "" || i >= len(report.Rows) {
+			name = text.Field(rowName(row))
+		}
 		fmt.Fprintf(&table, "%s,%d,%.3f,%s,%.3f,%s,%.3f,%.3f\n",
-			text.Cell(rowName(row)), row.Jobs, row.NodeS, u.cell(row.EnergyJ), row.ThrottledNodeS, u.cell(row.WithheldJ), row.GapNodeS, row.UnwitnessedNodeS)
+			name, row.Jobs, row.NodeS, u.cell(row.EnergyJ), row.ThrottledNodeS, u.cell(row.WithheldJ), row.GapNodeS, row.UnwitnessedNodeS)
 	}
 	return table.String()
 }

@@ -11,9 +11,6 @@ import (
 	"wattlease/internal/operator/api"
 )
 
-// providerWait is the most that a root may wait for its provider in one call.
-const providerWait = 5 * time.Second
-
 // SignIn gets a code, has show tell the person of it, and waits for the approval. The client needs no token.
 func (c *Client) SignIn(ctx context.Context, show func(api.SignInCode)) (api.SignedIn, error) {
 	code, err := decode[api.SignInCode](c.stepOfSignIn(ctx, "start", nil))
@@ -46,17 +43,13 @@ func (c *Client) SignIn(ctx context.Context, show func(api.SignInCode)) (api.Sig
 }
 
 func (c *Client) stepOfSignIn(ctx context.Context, step string, body []byte) ([]byte, error) {
-	answer, err := c.do(ctx, &call{method: http.MethodPost, path: "/v1/sign-in/" + step, body: body}, providerWait+c.config.Timeout)
-	if problem, ok := errors.AsType[*api.Problem](err); ok && problem.Code == api.CodeUnauthorized { // only a root that lacks the call wants a token for it
-		err = &api.Problem{Code: api.CodeRefused, Cause: "upgrade_unfinished", Message: "sign-in needs every root to run the new version; use a token until then"}
-	}
-	return answer, err
+	return c.do(ctx, &call{method: http.MethodPost, path: "/v1/sign-in/" + step, body: body}, api.ProviderWait+c.config.Timeout)
 }
 
-// SignOut ends the client's own session. It succeeds if that has ended already.
+// SignOut ends the client's own session. It succeeds if that was ended already, or has expired. Any other refusal of it says nothing of the roots that signed it.
 func (c *Client) SignOut(ctx context.Context) error {
 	_, err := c.do(ctx, &call{method: http.MethodPost, path: "/v1/sign-out", body: []byte("{}")}, c.config.Timeout)
-	if problem, ok := errors.AsType[*api.Problem](err); ok && problem.Code == api.CodeUnauthorized {
+	if problem, ok := errors.AsType[*api.Problem](err); ok && problem.Cause == api.SessionOver {
 		return nil
 	}
 	return err

@@ -135,6 +135,40 @@ func (s *Search) Gather(unsaved, moved []billing.Record, days []joblog.Day, sift
 	return nil
 }
 
+// HideLastRecord follows a first page, for a caller who may not know how many other jobs there are. The next page is told
+// the number of the last record that fits, which parts the fitting ones just as the cluster's last does.
+func (s *Search) HideLastRecord(unsaved, moved []billing.Record, days []joblog.Day, sift func(joblog.Day) ([]billing.Record, error)) error {
+	if s.answer.Next == "" || s.query.After != "" {
+		return nil
+	}
+	var last uint64
+	look := func(records []billing.Record) {
+		for i := range records {
+			if r := &records[i]; r.First() <= s.saved && s.Fits(r) {
+				last = max(last, r.First())
+			}
+		}
+	}
+	look(unsaved)
+	look(moved)
+	for _, day := range days {
+		if day >= joblog.DayOf(s.query.Since) {
+			records, err := sift(day)
+			if err != nil {
+				return err
+			}
+			look(records)
+		}
+	}
+	s.saved = last
+	s.answer.Next = s.next()
+	return nil
+}
+
+func (s *Search) next() string {
+	return fmt.Sprintf(placeFormat, s.after.day, s.after.ended, s.after.started, s.after.id, s.saved, s.today)
+}
+
 // add takes the fitting runs of one day.
 func (s *Search) add(day joblog.Day, records []billing.Record) {
 	placeOf := func(r *billing.Record) place {
@@ -152,7 +186,7 @@ func (s *Search) add(day joblog.Day, records []billing.Record) {
 	slices.SortFunc(fresh, func(a, b *billing.Record) int { return placeOf(a).compare(placeOf(b)) })
 	for _, r := range fresh {
 		if len(s.answer.Runs) == s.query.Limit {
-			s.answer.Next = fmt.Sprintf(placeFormat, s.after.day, s.after.ended, s.after.started, s.after.id, s.saved, s.today)
+			s.answer.Next = s.next()
 			return
 		}
 		s.answer.Runs, s.after = append(s.answer.Runs, describeRun(r)), placeOf(r)

@@ -12,18 +12,20 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"time"
 
 	"wattlease/internal/base/dial"
 	"wattlease/internal/base/text"
 	"wattlease/internal/config/cluster"
 )
 
-// mostBytes bounds an answer of the provider's.
-const mostBytes = 1 << 20
+// These bound one answer of the provider's.
+const mostBytes, patience = 1 << 20, 5 * time.Second
 
 var errUnprotected = errors.New("only https is trusted")
 
-func newClient(caFile string, through dial.Func) (*http.Client, error) {
+// NewClient returns one for calls to a provider. through is nil for the machine's own network.
+func NewClient(caFile string, through dial.Func) (*http.Client, error) {
 	transport := &http.Transport{Proxy: http.ProxyFromEnvironment, DialContext: through, DisableKeepAlives: true}
 	if caFile != "" {
 		data, err := text.Read(caFile)
@@ -35,7 +37,7 @@ func newClient(caFile string, through dial.Func) (*http.Client, error) {
 			return nil, fmt.Errorf("%s has no certificate", caFile)
 		}
 	}
-	return &http.Client{Transport: wary{transport}, Timeout: Patience}, nil
+	return &http.Client{Transport: wary{transport}, Timeout: patience}, nil
 }
 
 // wary goes only to protected addresses, wherever the provider points, and takes only so much from them.
@@ -50,7 +52,8 @@ func (w wary) RoundTrip(request *http.Request) (*http.Response, error) {
 		return nil, err
 	}
 	response.Body = http.MaxBytesReader(nil, response.Body, mostBytes)
-	if response.StatusCode >= http.StatusInternalServerError || response.StatusCode == http.StatusTooManyRequests {
+	isBusy := response.StatusCode == http.StatusTooManyRequests && request.Method != http.MethodPost // post knows what to make of that
+	if response.StatusCode >= http.StatusInternalServerError || isBusy {
 		_ = response.Body.Close() // the status says enough
 		return nil, errors.New(response.Status)
 	}
@@ -92,6 +95,9 @@ func (p *Provider) post(ctx context.Context, address string, form url.Values, an
 	}
 	defer func() { _ = response.Body.Close() }()
 	body, err := io.ReadAll(response.Body)
+	if response.StatusCode == http.StatusTooManyRequests { // as some providers say slow_down
+		return ErrSlowDown
+	}
 	if err == nil && response.StatusCode != http.StatusOK {
 		return refusal(response.Status, body)
 	}

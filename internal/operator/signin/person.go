@@ -31,6 +31,11 @@ func (c claims) find(name string) any {
 	return nil
 }
 
+// areEnough reports whether the claims have all that person looks at.
+func (c claims) areEnough(config *cluster.SignIn) bool {
+	return c.find(config.NameClaim) != nil && c.find(config.GroupsClaim) != nil && (config.NameClaim != "email" || c["email_verified"] != nil)
+}
+
 func (c claims) person(config *cluster.SignIn) (Person, error) {
 	name, err := c.name(config)
 	if err != nil {

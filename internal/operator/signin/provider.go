@@ -15,13 +15,9 @@ import (
 	"github.com/coreos/go-oidc/v3/oidc"
 	"golang.org/x/oauth2"
 
-	"wattlease/internal/base/dial"
 	"wattlease/internal/config/cluster"
 	"wattlease/internal/operator/api"
 )
-
-// Patience is how long the provider has for one step.
-const Patience = 5 * time.Second
 
 // These say that a sign-in is not over, so that it is worth asking again.
 var (
@@ -38,12 +34,9 @@ type Provider struct {
 	oidc   *oidc.Provider
 }
 
-// Discover asks the issuer for its addresses. through is nil for the machine's own network.
-func Discover(ctx context.Context, config *cluster.SignIn, through dial.Func) (_ *Provider, err error) {
-	p := &Provider{config: config}
-	if p.http, err = newClient(config.CAFile, through); err != nil {
-		return nil, err
-	}
+// Discover asks the issuer for its addresses.
+func Discover(ctx context.Context, config *cluster.SignIn, web *http.Client) (_ *Provider, err error) {
+	p := &Provider{config: config, http: web}
 	if p.oidc, err = oidc.NewProvider(oidc.ClientContext(ctx, p.http), config.Issuer); err != nil {
 		return nil, explain(err)
 	}
@@ -86,6 +79,9 @@ func (p *Provider) Finish(ctx context.Context, deviceCode string, now time.Time)
 		return Person{}, err
 	}
 	said, err := p.verify(oidc.ClientContext(ctx, p.http), answer.IDToken, answer.AccessToken, now)
+	if err != nil && (ctx.Err() != nil || errors.Is(err, context.DeadlineExceeded) || strings.Contains(err.Error(), "fetching keys")) { // package oidc drops the cause's type
+		return Person{}, fmt.Errorf("the provider did not answer in time for its keys or its userinfo; sign in again: %.300s", err.Error())
+	}
 	if err != nil { // the code is used up, so this is final whatever its cause
 		return Person{}, fmt.Errorf("the provider's answer is not accepted: %.300s", err.Error())
 	}
@@ -103,19 +99,22 @@ func (p *Provider) verify(ctx context.Context, idToken, accessToken string, now 
 	if party, named := said["azp"]; named && party != p.config.ClientID {
 		return nil, errors.New("its ID token was made for another client")
 	}
-	if said.find(p.config.NameClaim) != nil && said.find(p.config.GroupsClaim) != nil || p.oidc.UserInfoEndpoint() == "" {
+	if said.areEnough(p.config) || p.oidc.UserInfoEndpoint() == "" {
 		return said, nil
 	}
 	// Some providers keep the ID token short, and give the rest only when asked.
 	info, err := p.oidc.UserInfo(ctx, oauth2.StaticTokenSource(&oauth2.Token{AccessToken: accessToken}))
 	if err != nil {
-		return nil, fmt.Errorf("its ID token lacks %q or %q, and its userinfo failed: %w", p.config.NameClaim, p.config.GroupsClaim, err)
+		return nil, fmt.Errorf("its ID token lacks a claim that is needed, and its userinfo failed: %w", err)
 	}
 	if info.Subject != token.Subject {
 		return nil, errors.New("its userinfo is somebody else's")
 	}
 	more := claims{}
 	err = info.Claims(&more)
+	if email, named := said["email"]; named && email != more["email"] { // or the word on one address would vouch for another
+		delete(more, "email_verified")
+	}
 	maps.Copy(more, said)
 	return more, err
 }

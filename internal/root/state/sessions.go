@@ -14,8 +14,8 @@ const (
 	// Everybody stands for all of them.
 	Everybody = PersonPrefix + "*"
 
-	// These bound the list of endings, in all and for one person.
-	maxEndings, maxEndingsOfOne = 2000, 16
+	// maxEndings bounds the list of endings. A person with up to fewEndings never gives way for the others.
+	maxEndings, fewEndings = 2000, 16
 )
 
 // Ending ends some of the sessions that began before a revision.
@@ -41,16 +41,37 @@ func (e Ending) concerns(name string, token uint64) bool {
 }
 
 // with adds an ending. To make room, it widens an old one until that covers others, since dropping one would bring a session back.
-func (list Endings) with(e Ending) Endings {
+// That also ends the sessions from before it, so it takes the oldest endings of the person who has most.
+func (list Endings) with(e Ending, format Format) Endings {
 	list = append(slices.Clone(list), e).withoutCoveredBy(e)
-	own := slices.DeleteFunc(slices.Clone(list), func(other Ending) bool { return other.Name != e.Name })
-	if len(own) > maxEndingsOfOne {
-		list = list.widening(own[1], e.Name)
+	if format < Format7 {
+		list = list.joiningOldest(e.Name)
+	} else if len(list) > maxEndings {
+		list = list.joiningOldest(list.mostNamed())
 	}
 	if len(list) > maxEndings {
 		list = list.widening(list[1], Everybody)
 	}
 	return list
+}
+
+// joiningOldest joins a person's two oldest endings, unless there are few.
+func (list Endings) joiningOldest(name string) Endings {
+	own := slices.DeleteFunc(slices.Clone(list), func(other Ending) bool { return other.Name != name })
+	if len(own) <= fewEndings {
+		return list
+	}
+	return list.widening(own[1], name)
+}
+
+func (list Endings) mostNamed() (name string) {
+	counts := map[string]int{}
+	for _, e := range list {
+		if counts[e.Name]++; counts[e.Name] > counts[name] {
+			name = e.Name
+		}
+	}
+	return name
 }
 
 func (list Endings) widening(e Ending, name string) Endings {
@@ -68,5 +89,5 @@ func (s *State) planEndSessions(name string, token uint64) (func(), *Refusal) {
 	if !IsPerson(name) || name == PersonPrefix {
 		return nil, refuse(Invalid, "%q is nobody who can sign in; only an admin can end a token, with `wattlease token revoke`", name)
 	}
-	return func() { s.Endings = s.Endings.with(Ending{Name: name, Token: token, Before: s.Revision}) }, nil
+	return func() { s.Endings = s.Endings.with(Ending{Name: name, Token: token, Before: s.Revision}, s.Format()) }, nil
 }

@@ -39,7 +39,7 @@ func TestNoEndedSessionComesBackWhenTheListIsFull(t *testing.T) {
 		e := Ending{Name: fmt.Sprint(PersonPrefix, random.IntN(1+random.IntN(3)*maxEndings)), Token: uint64(random.IntN(50)), Before: revision}
 		kept := slices.Clone(list)
 		earlier := list
-		if list, all = list.with(e), append(all, e); len(list) > maxEndings || !slices.Equal(earlier, kept) {
+		if list, all = list.with(e, Newest), append(all, e); len(list) > maxEndings || !slices.Equal(earlier, kept) {
 			t.Fatalf("the list has %d endings, or a reader's copy has changed", len(list))
 		}
 	}
@@ -56,9 +56,12 @@ func TestNoEndedSessionComesBackWhenTheListIsFull(t *testing.T) {
 func TestOnePersonsSignOutsEndNobodyElsesSession(t *testing.T) {
 	var list Endings
 	for revision := uint64(1); revision <= 2*maxEndings; revision++ {
-		list = list.with(Ending{Name: "user:ana", Token: revision, Before: revision})
+		list = list.with(Ending{Name: "user:ana", Token: revision, Before: revision}, Newest)
+		if revision == maxEndings && list.Have("user:ana", 0, 0) {
+			t.Error("her other session was ended, though there was room")
+		}
 	}
-	if len(list) > maxEndingsOfOne || list.Have("user:ben", 1, 0) {
+	if len(list) > maxEndings || list.Have("user:ben", 1, 0) {
 		t.Errorf("the list is %+v", list)
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
-	"strings"
 	"time"
 
 	"go.yaml.in/yaml/v4"
@@ -89,8 +88,7 @@ func (p *parser) file(data []byte) *File {
 	var documents []yaml.Node
 	switch err := yaml.Load(data, &documents, yaml.WithAllDocuments()); {
 	case err != nil:
-		line, cause := text.ExplainYAML(err, data)
-		cause, _, _ = strings.Cut(cause, ", in or just before") // the line may hold a secret
+		line, cause := text.ExplainSecretYAML(err, data)
 		p.add(line, "%s", cause)
 	case len(documents) == 0:
 		p.add(1, "the file is empty: it needs a list named meters")

@@ -45,7 +45,7 @@ func (m *mistakes) section(node *yaml.Node, what string, keys ...string) *sectio
 	for _, key := range slices.Sorted(maps.Keys(s.values)) {
 		s.require(!slices.Contains(keys, key+"_file"), key, "a secret is kept out of this file: put it in one of its own, and name that with %s_file", key)
 		if !slices.Contains(keys, key) {
-			m.add(s.values[key].Line, "%s has no key %.40q: its keys are %s", what, key, strings.Join(keys, ", "))
+			m.add(s.values[key].Line, "%s has no key %.40q: its keys are %s", what, text.Key(key), strings.Join(keys, ", "))
 		}
 	}
 	return s

@@ -1,0 +1,9 @@
+# `meter check` used a person's session
+
+**Found by** an independent test of access, by a model (`meter-check-uses-a-session`). With an expired one, it compared nothing and called a bad meter sound.
+
+**Cause.** Only the reader itself was marked as unattended.
+
+**Fix.** So is the check.
+
+**Test.** The script, which CI runs.
