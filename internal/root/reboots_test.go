@@ -45,8 +45,11 @@ func TestRebootedRootsTakeNoManagerUntilACacheOrAnOperatorVouches(t *testing.T) 
 	} {
 		t.Run(name, func(t *testing.T) {
 			d := newDeskFor(genesis)
-			if d.restart(true); d.takesNewManager() || d.takesNewManager() {
-				t.Fatal("a manager was taken after the reboot")
+			d.restart(true)
+			for _, when := range []string{"before", "after"} {
+				if d.takesNewManager() {
+					t.Fatalf("a manager was taken %s the doubt was saved", when)
+				}
 			}
 			if d.restart(false); d.takesNewManager() {
 				t.Fatal("a plain restart ended the doubt")

@@ -20,12 +20,19 @@ func TestAProvidersCertificateMustBeTrusted(t *testing.T) {
 	}))
 	defer server.Close()
 	config := &cluster.SignIn{Issuer: server.URL}
-	if _, err := Discover(t.Context(), config, nil); errors.Is(err, ErrNoAnswer) || !strings.Contains(fmt.Sprint(err), "certificate") {
+	discover := func() error {
+		web, err := NewClient(config.CAFile, nil)
+		if err == nil {
+			_, err = Discover(t.Context(), config, web)
+		}
+		return err
+	}
+	if err := discover(); errors.Is(err, ErrNoAnswer) || !strings.Contains(fmt.Sprint(err), "certificate") {
 		t.Errorf("with the system's certificates: %v", err)
 	}
 	config.CAFile = filepath.Join(t.TempDir(), "provider.pem")
 	written := os.WriteFile(config.CAFile, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}), 0o600)
-	if _, err := Discover(t.Context(), config, nil); errors.Join(written, err) != nil {
+	if err := discover(); errors.Join(written, err) != nil {
 		t.Errorf("with its own: %v, %v", written, err)
 	}
 }

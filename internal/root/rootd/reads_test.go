@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"wattlease/internal/operator/apiserver"
 	"wattlease/internal/operator/api"
+	"wattlease/internal/operator/apiserver"
 	"wattlease/internal/operator/client"
 	"wattlease/internal/protocol/datagram"
 	"wattlease/internal/protocol/lease"
