@@ -26,5 +26,9 @@ var nodeRules = []rule{
 	{"an agent with no reading confirms no cut", "node/agent/meter.go", "if m.sampled == 0 {", "if false {"},
 	{"a raise in a short dip confirms no cut", "node/agent/meter.go", "return u.raisedTo + 1", "return 0"},
 	{"a reading in a short dip confirms no cut", "node/agent/meter.go", "max(drawn, m.dips.drawnBefore())", "max(drawn, 0)"},
+	{"a draw that stays near its limit follows no step", "node/proof/proof.go", "stepped && !r.follows(p.held, whole)", "false"},
+	{"one step passes no test", "node/proof/proof.go", "p.rose && p.fell", "p.rose || p.fell"},
+	{"a watched node passes no test", "node/agent/meter.go", "m.sheet.Mode == datasheet.Watch || m.unlimited", "m.unlimited"},
+	{"a sound part ends no quarantine for another", "node/agent/conduct.go", "partly && c.untested && !c.blame.named", "false"},
 	{"one reading within its bound clears no overdraw", "node/agent/conduct.go", "at.Sub(c.obedient) >= probation+c.extension", "true"},
 }

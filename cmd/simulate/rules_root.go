@@ -43,7 +43,7 @@ var rootRules = []rule{
 	{"a quarantine's reserve is not lent before its manager has it", "root/shares.go", "max(watts, n.enclave.leader.reserves.byLine[n])", "watts"},
 	{"an offer with a quarantine's reserve waits for its roster", "root/state/overdraws.go", "s.Enclave(n.Enclave).Wired = s.Revision", ""},
 	{"no node rises into a reserve that the roots have taken over", "manager/quarantine.go", "n.enclave.reserveReturned = now", ""},
-	{"a quarantine outlasts an agent that forgets it", "root/quarantine.go", "n.OnTrial && showsHeldBack(n, r)", "n.OnTrial && r.Trusted"},
+	{"a quarantine outlasts an agent that forgets it", "root/quarantine.go", "r.Passed && (n.OnTrial || n.Testing)", "(r.Passed || r.Trusted) && (n.OnTrial || n.Testing)"},
 	{"the leader's probes also go through managers", "root/presence/probes.go", "h.leader.Relay(to, p)", ""},
 	{"strays are probed through managers", "root/leader.go", "l.probeStrays(now)", ""},
 	{"a run that another has echoed is on a copy", "root/presence/addresses.go", "m.newcomer.echoedBy != 0", "false"},

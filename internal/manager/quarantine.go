@@ -48,9 +48,9 @@ func (e *enclave) returnsReserve() bool {
 }
 
 // testing reports whether an operator's test holds the node down. The test waits for as long as the node could
-// not pass it, or a job's minimum forbids it, since the job would be slowed for nothing.
+// not pass it, since the job would be slowed for nothing, or a job's minimum forbids its step to the floor.
 func (n *member) testing() bool {
-	return n.Testing && !n.passed && !n.quarantined() && n.answersTests && !n.sensorFailed && n.JobRange.Min <= n.Floor+n.testHeadroom()
+	return n.Testing && !n.passed && !n.quarantined() && n.answersTests && !n.sensorFailed && n.JobRange.Min <= n.Floor
 }
 
 // testHeadroom goes by the hardware's own range, as the agent does.

@@ -84,22 +84,19 @@ func TestAMachineWithNoNodeThatOnlyWatchesCountsAtItsHighestSetting(t *testing.T
 }
 
 func TestOnlyEvidenceOfATestEndsAQuarantine(t *testing.T) {
-	for name, evidence := range map[string]wire.Reading{
-		"the agent's word":         {Setting: 1437, Draw: 1200, Answering: true, Within: true, Trusted: true, Passed: true},
-		"an older agent's reading": {Setting: 1437, Draw: 1437, Answering: true, Within: true, Trusted: true},
-	} {
-		d := newDesk(datasheet.Ideal)
-		d.announceFrom(agentAddr, 7, 1)
-		d.manage(time.Second, heldNode)
-		d.manage(2*time.Second, wire.Reading{Setting: 1200, Draw: 1200, Answering: true, Within: true, OnTrial: true})
-		forgetful := wire.Reading{Setting: 1437, Draw: 1200, Answering: true, Within: true, Trusted: true}
-		for _, r := range []wire.Reading{silentNode, forgetful} {
-			if d.manage(2*time.Second, r); !d.state.Node("n1").OnTrial {
-				t.Fatalf("%+v ended the quarantine", r)
-			}
+	d := newDesk(datasheet.Ideal)
+	d.announceFrom(agentAddr, 7, 1)
+	d.manage(time.Second, heldNode)
+	d.manage(2*time.Second, wire.Reading{Setting: 1200, Draw: 1200, Answering: true, Within: true, OnTrial: true})
+	forgetful := wire.Reading{Setting: 1437, Draw: 1200, Answering: true, Within: true, Trusted: true}
+	nearItsSetting, passed := forgetful, forgetful
+	nearItsSetting.Draw, passed.Passed = 1437, true
+	for _, r := range []wire.Reading{silentNode, forgetful, nearItsSetting} {
+		if d.manage(2*time.Second, r); !d.state.Node("n1").OnTrial {
+			t.Fatalf("%+v ended the quarantine", r)
 		}
-		if d.manage(2*time.Second, evidence); d.state.Node("n1").OnTrial {
-			t.Errorf("%s did not end the quarantine", name)
-		}
+	}
+	if d.manage(2*time.Second, passed); d.state.Node("n1").OnTrial {
+		t.Error("a test that was passed did not end the quarantine")
 	}
 }

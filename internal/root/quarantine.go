@@ -6,13 +6,12 @@ import (
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
-	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/state"
 )
 
 // The leader begins a quarantine on an agent's word, and ends it only on evidence of a test. That an agent or a
-// manager knows of no quarantine is no evidence: either may be new, and an agent of 0.5.0 forgets after five minutes.
+// manager knows of no quarantine is no evidence: either may be new.
 
 // reserves has what managers must keep from other nodes for quarantined devices, as of a revision.
 type reserves struct {
@@ -63,33 +62,29 @@ func (l *leader) noteTrial(n *state.Node, r wire.Reading) {
 	switch {
 	case r.OnTrial:
 		l.noteCaught(n, true, r.Overdrawn())
-	case r.Passed && (n.OnTrial || n.Testing), n.OnTrial && showsHeldBack(n, r), r.Trusted && n.Cleared && !n.Testing:
+	case r.Passed && (n.OnTrial || n.Testing):
+		l.recordTrial(state.Trial{Node: n.Name, Passed: true, Partly: r.Partly})
+	case r.Trusted && n.Cleared && !n.Testing:
 		l.recordTrial(state.Trial{Node: n.Name})
-	case r.Trusted && n.OnTrial && n.Addr.IsValid(): // a manager of 0.5.0 does not pass on why its agent says so
+	case r.Trusted && n.OnTrial && n.Addr.IsValid(): // its manager may be new, and have missed the test
 		l.root.out.Send(n.Addr, &wire.Probe{Node: n.Name, Serial: l.state.KeySerial(n.Name), TellRoots: true})
 	}
 }
 
-// showsHeldBack reports whether a reading has the node at a setting that tests its device. An agent of 0.5.0 gives no other evidence.
-func showsHeldBack(n *state.Node, r wire.Reading) bool {
-	h := n.Hardware
-	if h == nil || !r.Within || !r.Answering {
-		return false
-	}
-	margin := lease.Trial(h.Span()) / 2
-	return h.LeastDrawn(r.Draw) <= r.Setting && r.Setting <= h.MostDrawn(r.Draw) && n.Published+margin <= r.Setting && r.Setting <= h.Max-margin
-}
-
-// noteAnnouncedTrial keeps a node's quarantine while it has no manager, or one of 0.5.0.
+// noteAnnouncedTrial keeps a node's quarantine while it has no manager.
 func (l *leader) noteAnnouncedTrial(from netip.AddrPort, m *wire.Announce, n *state.Node) {
 	switch {
-	case m.OnTrial:
-		l.noteCaught(n, m.Orphaned || m.Overdrawn, m.Overdrawn) // or its manager has newer readings
+	case m.OnTrial && (m.Orphaned || m.Overdrawn || !m.Served):
+		l.noteCaught(n, true, m.Overdrawn)
+	case m.OnTrial: // its manager has newer readings
+		l.byName[n.Enclave].wantReadings(l.passed)
 	case !n.OnTrial:
 	case !m.Passed:
 		l.handOnTrial(from, m)
-	case l.byName[n.Enclave].lastReading(n.Name).Trusted && n.Overdraw == 0: // or the announcement may be a late one
-		l.recordTrial(state.Trial{Node: n.Name})
+	default:
+		if r := l.byName[n.Enclave].lastReading(n.Name); r.Trusted && n.Overdraw == 0 { // or the announcement may be a late one
+			l.recordTrial(state.Trial{Node: n.Name, Passed: true, Partly: r.Partly})
+		}
 	}
 }
 

@@ -26,6 +26,10 @@ type Config struct {
 	Memory  lease.Memory
 	Legacy  []byte // of the node's last agent, if that was stopped in good order
 
+	Quarantined bool // the node's last agent knew its device to be in quarantine
+	// KeepQuarantine, if set, is told each time that the next agent's Quarantined changes. It must not block.
+	KeepQuarantine func(bool)
+
 	// Failed, if set, is told of the device's errors. An agent can do nothing else about them, since a write may land despite one.
 	Failed func(error)
 }
@@ -104,6 +108,9 @@ func New(config Config, dev device.Device, out wire.Outbox) *Agent {
 		config: config, out: out, hardware: hardware, hardwareKey: hardware.Key(),
 		writes: writes, sensing: sensing{looked: now, stepped: now, meter: newMeter(now, dev), tallies: tallies},
 	}
+	if config.Quarantined {
+		a.meter.conduct.resumeTrial(0)
+	}
 	if remote, isRemote := dev.(device.Remote); isRemote {
 		a.beginRemote(remote)
 	}
@@ -120,6 +127,7 @@ func (a *Agent) Step() clock.Time {
 	}
 	now := a.look()
 	a.stepped = now
+	a.keepQuarantine()
 	next := a.announce(now)
 	if !a.manager.IsValid() {
 		return next
@@ -293,7 +301,7 @@ func (a *Agent) take(g *wire.Grant) {
 		Seq: g.Seq, FloorVersion: g.FloorVersion, Floor: g.Floor, Headroom: g.Headroom, Want: g.Want, Until: g.Until, Anchor: g.Anchor,
 		Handle: g.Handle, Cause: g.Cause, Witness: g.Witness, Ramped: g.Ramped, AtMax: g.AtMax, OnTrial: g.OnTrial, Writes: g.Writes,
 	}
-	a.meter.conduct.hear(g, a.meter.covers)
+	limit := a.meter.conduct.hear(now, g, a.meter.covers)
 	a.pace = min(g.Pace, lease.NodeTerm/2)
 	if a.unanswered > 0 || a.reported > g.Anchor {
 		// An answer that is slow has been in a queue, which news would only lengthen.
@@ -302,7 +310,7 @@ func (a *Agent) take(g *wire.Grant) {
 	a.unanswered = 0
 	a.announcer.noteGrant(now, g.Moved)
 	a.tallies.hear(now, g, a.sensorLag())
-	setting := device.Setting{Cap: g.Floor + g.Headroom, Floor: g.Floor, Until: g.Until, Enclave: g.Enclave, Manager: g.Manager}
+	setting := device.Setting{Cap: limit, Floor: g.Floor, Until: g.Until, Enclave: g.Enclave, Manager: g.Manager}
 	if g.Keep {
 		setting.Until = clock.Never
 	}

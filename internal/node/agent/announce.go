@@ -22,6 +22,7 @@ const (
 	keyRefreshGap = 4 * time.Second
 	// After a change of address it starts at movedGap, since a successor would call the old one. It doubles
 	// here too, as a machine may for good have one address towards its manager and another towards the roots.
+	// So it does in quarantine, of which roots that were restored may not know.
 	movedGap = 250 * time.Millisecond
 	// It is retiringGap while the guard waits for the roots' word that it may lift the limits.
 	retiringGap = 500 * time.Millisecond
@@ -75,7 +76,7 @@ func (a *Agent) nextRefreshGap() time.Duration {
 	switch {
 	case a.meter.retiring:
 		gap = retiringGap
-	case a.announcer.moved:
+	case a.announcer.moved, a.Quarantined():
 		gap = min(movedGap<<min(a.announcer.refreshes, 12), gap)
 	case a.config.Serial > 0:
 		gap = min(keyRefreshGap<<min(a.announcer.refreshes, 8), gap)

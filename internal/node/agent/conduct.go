@@ -43,16 +43,30 @@ type conduct struct {
 
 	peaks int // how many brief overshoots have lately been forgiven
 
-	heldBack time.Duration // for how long the present run has shown the device holding the node at its setting
-	untested bool          // it has been overdrawn, and not held back for long enough since
-	proven   bool          // it has been held back for long enough since it was last untested, or a test began
-	partly   bool          // with proven: some part was idle meanwhile
-	testedAt power.Watts   // the setting of the test that its manager asks for; 0 for none
-	tried    bool          // this run has been untested at some time
-	suspects uint64        // the parts that its high readings covered, as in device.Reading.Covers
+	untested bool        // it has been overdrawn, and has passed no test since
+	proven   bool        // it has passed one since it was last untested, or a test began
+	partly   bool        // with proven: some part was idle in that test
+	testedAt power.Watts // the setting of the test that its manager asks for; 0 for none
+	trial    trial
+	blame    blame
+	tried    bool   // this run has been untested at some time
+	suspects uint64 // the parts that its high readings covered, as in device.Reading.Covers
 
 	extension time.Duration // by how much relapses have lengthened the probation
 	pardon    *pardon       // nil unless it was overdrawn before the present run
+}
+
+// blame says which parts must pass a test that ends a quarantine: those that the device has caught, or all if it names none.
+type blame struct {
+	named     bool // the device has named some
+	inherited bool // an earlier run began the quarantine
+	forgotten bool // the device no longer knew that run's, so any that it names now may not be all
+}
+
+// hear takes in a reading's Untested.
+func (b *blame) hear(untested bool) {
+	b.forgotten = b.forgotten || b.inherited && !b.named && !untested
+	b.named = b.named || untested && !b.forgotten
 }
 
 // pardon describes a probation that has been served. An idle node serves one whether or not it obeys.
@@ -114,7 +128,9 @@ func (c *conduct) judge(at clock.Time, span time.Duration, drawn, bound power.Wa
 // a limit which reads back right, and only a sensor can show that.
 func (c *conduct) suspect(covered uint64, sensed bool) {
 	high := c.obedient == clock.Never
-	c.untested = c.untested || high && sensed && c.overdrawn()
+	if high && sensed && c.overdrawn() && !c.untested {
+		c.untested, c.blame = true, blame{}
+	}
 	c.tried, c.proven = c.tried || c.untested, c.proven && !c.untested
 	if !c.departs() && !c.untested {
 		c.suspects = 0
@@ -123,39 +139,46 @@ func (c *conduct) suspect(covered uint64, sensed bool) {
 	}
 }
 
-// test follows judge. A mean may be at the setting once by accident, on its way from idle to far above.
-func (c *conduct) test(span time.Duration, bound power.Watts, atSetting, slack bool) {
-	settling := c.testedAt != 0 && bound > c.testedAt // a device that is stuck at the earlier setting reads just that
-	if !atSetting || settling || c.obedient == clock.Never {
-		c.heldBack = 0
+// isTested reports whether a test is under way.
+func (c *conduct) isTested() bool { return c.testedAt != 0 && !c.proven }
+
+// decide ends the test if enough parts have passed. It is not called while one that was caught has yet to.
+func (c *conduct) decide(limited uint64) {
+	followed := c.trial.followed()
+	partly := followed != limited
+	if followed == 0 || limited == 0 || partly && c.untested && !c.blame.named {
 		return
 	}
-	c.heldBack += span
-	if c.heldBack > max(span, briefOvershoot) && (c.untested || c.testedAt != 0) {
-		c.partly = slack && (c.partly || !c.proven)
-		c.untested, c.proven, c.peaks = false, true, 0
-	}
+	c.untested, c.proven, c.partly, c.peaks, c.blame = false, true, partly, 0, blame{}
 }
 
-// hear takes in what a grant says of tests and quarantines. covered is as for resumeTrial.
-func (c *conduct) hear(g *wire.Grant, covered uint64) {
+// hear takes in what a grant says of tests and quarantines, and returns the setting for the device. covered is as for resumeTrial.
+func (c *conduct) hear(now clock.Time, g *wire.Grant, covered uint64) power.Watts {
 	switch {
 	case g.Cleared && !c.overdrawn():
-		c.untested = false
+		c.untested, c.blame = false, blame{}
 	case g.OnTrial:
 		c.resumeTrial(covered)
 	}
 	if g.Test && c.testedAt == 0 {
-		c.heldBack, c.proven = 0, false
+		c.trial, c.proven = trial{}, false
 	}
 	if c.testedAt = 0; g.Test {
 		c.testedAt = g.Floor + g.Headroom
 	}
+	if c.isTested() {
+		return c.trial.setting(now, g)
+	}
+	c.trial = trial{}
+	return g.Floor + g.Headroom
 }
 
 // resumeTrial takes over an earlier run's quarantine. Any of the measured parts may have brought it on. One
 // whose sensor has failed is left to its guard, or no reading would ever count.
 func (c *conduct) resumeTrial(covered uint64) {
+	if !c.untested {
+		c.trial, c.blame = trial{}, blame{inherited: true}
+	}
 	c.untested, c.tried, c.proven, c.suspects = true, true, false, c.suspects|covered
 }
 
@@ -170,3 +193,13 @@ func (c *conduct) overdrawn() bool { return c.departs() && c.credible }
 
 // OnTrial is as in wire.Report. A manager that hands a trial on must hear of it, however soon it is passed.
 func (a *Agent) OnTrial() bool { return a.meter.conduct.untested || a.grant.OnTrial }
+
+// Quarantined returns the next agent's Config.Quarantined.
+func (a *Agent) Quarantined() bool { return a.meter.conduct.untested }
+
+func (a *Agent) keepQuarantine() {
+	if on := a.Quarantined(); on != a.config.Quarantined && a.config.KeepQuarantine != nil {
+		a.config.Quarantined = on
+		a.config.KeepQuarantine(on)
+	}
+}

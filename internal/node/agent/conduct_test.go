@@ -6,7 +6,6 @@ import (
 
 	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
-	"wattlease/internal/protocol/wire"
 )
 
 // drawFor has the node draw that much, under a setting of 2 kW that is renewed all the while.
@@ -211,22 +210,6 @@ func TestALimitThatIsStuckFarTooHighIsNoBrokenSensor(t *testing.T) {
 	}
 }
 
-func TestADeviceIsOnTrialUntilItHoldsItsNodeBack(t *testing.T) {
-	b := newBench()
-	b.drawFor(time.Second, 3100)
-	if b.drawFor(time.Minute, 1200); b.last().Departing || !b.last().OnTrial {
-		t.Fatalf("after an idle minute: %+v", b.last())
-	}
-	b.reading.Untested = true
-	if b.drawFor(2*time.Second, 2000); !b.last().OnTrial {
-		t.Fatalf("while only its sound parts are busy: %+v", b.last())
-	}
-	b.reading.Untested = false
-	if b.drawFor(2*time.Second, 2000); b.last().OnTrial {
-		t.Errorf("once it is at its setting: %+v", b.last())
-	}
-}
-
 func TestOnlyTheSensorsThatShowedAnOverdrawAreNeededToClearIt(t *testing.T) {
 	for covers, cleared := range map[uint64]bool{0b110: true, 0b100: false} {
 		b := newBench()
@@ -236,7 +219,7 @@ func TestOnlyTheSensorsThatShowedAnOverdrawAreNeededToClearIt(t *testing.T) {
 		}
 		b.reading.Covers = covers
 		b.drawFor(2*probation, 2300)
-		if r := b.last(); r.Within != cleared || r.Departing == cleared || r.OnTrial == cleared {
+		if r := b.last(); r.Within != cleared || r.Departing == cleared || !r.OnTrial {
 			t.Errorf("with parts %b measured: %+v", covers, r)
 		}
 	}
@@ -249,18 +232,5 @@ func TestAnOverdrawThatNoSensorSawBringsNoTrial(t *testing.T) {
 		if b.drawFor(time.Second, 3100); !b.last().Departing || b.last().OnTrial != c.seen {
 			t.Errorf("with %+v it reports %+v", c, b.last())
 		}
-	}
-}
-
-func TestAnInheritedTrialCanBePassedWithADeadSensor(t *testing.T) {
-	b := newBench()
-	b.reading.Guessed, b.reading.Covers = 300, 0b110
-	b.drawFor(time.Second, 1500)
-	b.Receive(somewhere, &wire.Grant{Node: "n1", Run: 7, Fence: b.fence, Seq: b.Agent.grant.Seq + 1, Floor: 1200, Anchor: b.now, Until: b.now.Add(time.Second), OnTrial: true})
-	if b.drawFor(time.Second, 1500); !b.last().OnTrial {
-		t.Fatal("it has not taken the trial over")
-	}
-	if b.drawFor(2*time.Second, 2300); b.last().OnTrial {
-		t.Error("it is still on trial")
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
 	"wattlease/internal/node/device"
+	"wattlease/internal/node/proof"
 	"wattlease/internal/policy/estimate"
 	"wattlease/internal/protocol/lease"
 )
@@ -30,22 +31,22 @@ type meter struct {
 	sampled    clock.Time    // 0 until there is a reading
 	awaited    clock.Time    // since when the next reading has been waited for, less the agent's pauses
 	draw       power.Watts
-	counted    power.Watts // as in device.Reading
-	withheld   power.Watts // as in device.Reading
-	rest       power.Watts // as in device.Reading
-	tied       power.Watts // as in device.Reading
-	throttled  bool        // as in device.Reading
-	incomplete bool        // as in device.Reading
-	guessed    power.Watts // as in device.Reading
-	covers     uint64      // as in device.Reading
-	untested   bool        // as in device.Reading
-	slack      bool        // likewise
-	unlimited  bool        // as in device.Reading
-	ungoverned bool        // as in device.Reading
-	retiring   bool        // as in device.Reading
-	measured   clock.Time  // of the last reading in which nothing was guessed
-	complete   clock.Time  // of the last reading that was not incomplete
-	mayLack    power.Watts // the most that the node can have lacked since the reading before
+	counted    power.Watts  // as in device.Reading
+	withheld   power.Watts  // as in device.Reading
+	rest       power.Watts  // as in device.Reading
+	tied       power.Watts  // as in device.Reading
+	throttled  bool         // as in device.Reading
+	incomplete bool         // as in device.Reading
+	guessed    power.Watts  // as in device.Reading
+	covers     uint64       // as in device.Reading
+	untested   bool         // as in device.Reading
+	parts      device.Parts // likewise
+	unlimited  bool         // as in device.Reading
+	ungoverned bool         // as in device.Reading
+	retiring   bool         // as in device.Reading
+	measured   clock.Time   // of the last reading in which nothing was guessed
+	complete   clock.Time   // of the last reading that was not incomplete
+	mayLack    power.Watts  // the most that the node can have lacked since the reading before
 	conduct    conduct
 	dips       dips
 	undone     undoneCut
@@ -94,7 +95,7 @@ func (m *meter) read(now clock.Time, landed *device.Setting, ceiling power.Watts
 	if r.At == m.sampled {
 		return
 	}
-	m.tied, m.throttled, m.untested, m.slack, m.retiring = r.Tied, r.Throttled, r.Untested, r.Slack, r.Retiring
+	m.tied, m.throttled, m.untested, m.parts, m.retiring = r.Tied, r.Throttled, r.Untested, r.Parts, r.Retiring
 	m.draw, m.counted = min(max(r.Draw, 0), power.Max), min(max(r.Counted, 0), power.Max)
 	m.withheld, m.rest, m.incomplete = min(max(r.Withheld, 0), power.Max), min(max(r.Rest, 0), power.Max), r.Incomplete
 	m.guessed, m.covers, m.unlimited, m.ungoverned = min(max(r.Guessed, 0), m.draw), r.Covers, r.Unlimited, r.Ungoverned
@@ -147,7 +148,9 @@ func (m *meter) weigh(now, at clock.Time, landed *device.Setting, short bool) {
 		if known := m.sheet.LeastDrawn(m.draw - m.guessed); known > mean || m.mayClear() {
 			m.conduct.judge(at, m.sheet.Sample, known, mean, m.possible())
 			m.conduct.suspect(m.covers, m.sensed())
-			m.conduct.test(m.sheet.Sample, mean, !m.untested && m.showsItHeldBack(landed.At(now), landed.Floor), m.slack)
+		}
+		if m.conduct.blame.hear(m.untested); m.conduct.isTested() {
+			m.test(at, reach)
 		}
 		sample.Departing = m.conduct.departs()
 		m.gauge.Observe(&sample, short)
@@ -166,13 +169,25 @@ func (m *meter) mayClear() bool {
 	return m.guessed == 0 || m.covers != 0 && m.conduct.suspects&^m.covers == 0
 }
 
-// showsItHeldBack reports whether the last reading has the node at its setting, and not just idle at its floor.
-func (m *meter) showsItHeldBack(setting, floor power.Watts) bool {
-	if m.sheet.Flag && m.throttled {
-		return true
+// test takes the last reading into the device's test. reach is for how long a setting can show in a reading.
+func (m *meter) test(at clock.Time, reach time.Duration) {
+	c, parts := &m.conduct, m.parts
+	rating := proof.Rating{Sensor: m.sheet.Sensor, Span: m.sheet.Span(), Reach: lease.Landing(m.sheet.Timing) + reach + 2*m.sheet.Sample}
+	switch {
+	case c.obedient == clock.Never: // it is above its setting
+		c.trial.rose, c.trial.fell, c.trial.whole, parts = 0, 0, proof.Proof{}, device.Parts{}
+	case m.sheet.Mode == datasheet.Watch || m.unlimited || !m.mayClear(): // a watched node's readings only pretend to follow
+		c.trial.whole.Interrupt()
+		parts = device.Parts{}
+	case m.covers == 0:
+		parts = c.trial.measure(rating, at, m.draw, m.throttled && m.sheet.Flag)
 	}
-	atSetting := m.throttled || float64(m.sheet.MostDrawn(m.draw-m.guessed+m.tied))*(1+slightOvershoot) >= float64(setting)
-	return atSetting && setting-floor >= lease.Trial(m.sheet.Span())/2
+	if landed := m.settings.latest; landed.watts != c.trial.asked || at < landed.at { // the parts tell of an earlier setting
+		parts = device.Parts{}
+	}
+	if c.trial.observe(rating, at, parts) && !m.untested {
+		c.decide(parts.Limited)
+	}
 }
 
 // mostDrawn returns the most that a node which obeys can have drawn in the last part of a reading's window.

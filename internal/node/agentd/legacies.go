@@ -62,10 +62,15 @@ func writeLegacies(path string, byNode map[string][]byte) error {
 	if err != nil {
 		return err
 	}
+	return writeOwnFile(path, append(binary.LittleEndian.AppendUint32(nil, crc32.ChecksumIEEE(data)), data...))
+}
+
+// writeOwnFile follows no link, since others may be able to write to the directory.
+func writeOwnFile(path string, data []byte) error {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC|unix.O_NOFOLLOW, 0o600)
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(append(binary.LittleEndian.AppendUint32(nil, crc32.ChecksumIEEE(data)), data...))
+	_, err = file.Write(data)
 	return errors.Join(err, file.Close())
 }

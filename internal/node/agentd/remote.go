@@ -25,7 +25,7 @@ func (h *handler) followLife(index int) {
 	}
 	r, a := &h.remotes[index], &h.agents[index]
 	r.life, r.config.Run, r.config.Legacy = r.Standing().Life, rand.Uint64()|1, a.woken().Legacy()
-	r.config.Roots = h.Roots()
+	r.config.Roots, r.config.Quarantined = h.Roots(), a.Quarantined()
 	a.Agent = agent.New(r.config, r.Remote, h.Loop)
 	r.config.Legacy = nil
 }

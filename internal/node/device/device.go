@@ -48,13 +48,20 @@ type Reading struct {
 	Incomplete bool        // a sensor has failed, so Counted leaves some energy out
 	Guessed    power.Watts // what Draw counts for the parts whose sensors have failed, beyond their limits
 	Covers     uint64      // a bit for each part that was measured
-	Untested   bool        // a part has passed its limit, and has not been seen held at it since
-	Slack      bool        // one of several parts is not held at its limit, so the reading says nothing of whether that one obeys
+	Untested   bool        // a part has passed its limit, and has not been seen to follow it since
+	Parts      Parts       `json:",omitzero"` // none while the node is only watched
 	Unlimited  bool        // a limit is stuck above the setting, so Draw is at least what the limits allow
 	Retiring   bool        // the guard only watches, and waits for Setting.Counted before it lifts the limits
 	Rest       power.Watts // what is taken to be drawn by all that has no sensor. Counted leaves it out
 	Tied       power.Watts // what the node needs beyond Draw, since an idle part ties up its lowest limit
 	Withheld   power.Watts // what a watched node draws beyond Draw, which is what it would draw if it obeyed
+}
+
+// Parts is where a node's parts stand in their tests, by package proof. Each field has a bit for each part.
+type Parts struct {
+	Limited    uint64 // it has a limit that can be set
+	Held       uint64 // its draw dwells at that
+	Rose, Fell uint64 // and got there by following a step up, or down
 }
 
 // Repeat makes it the next reading of an exact sensor, if the draw stays the same.

@@ -70,6 +70,8 @@ type Guard struct {
 	pastSensed   history // of leastToMeter
 	stillness    stillness
 	pastMetered  history // of its meter's samples
+
+	lostCaughtPart bool // an earlier guard caught a part that this one has not found, and so cannot test
 }
 
 type write struct {

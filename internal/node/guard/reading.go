@@ -115,14 +115,7 @@ func (g *Guard) takeReading(now clock.Time) {
 	needs, throttled := g.estimateDemand(now)
 	r.Tied, r.Throttled = max(needs-r.Draw, 0), throttled
 	g.reading, g.awaitedNewer = r, false
-	for i := range g.parts {
-		p, s := &g.parts[i], &g.sensors[i]
-		if s.works(now) {
-			p.followTrial(now, s, p.checkDraw(now, s.Draw, g.reach()))
-		}
-		g.reading.Untested = g.reading.Untested || p.untested
-		g.reading.Slack = g.reading.Slack || len(g.parts) > 1 && !p.Fixed() && p.heldSince == 0
-	}
+	g.followTrials(now)
 	for i := range g.sensors {
 		s := &g.sensors[i]
 		s.fresh, s.resumed, s.joules = false, false, 0

@@ -8,7 +8,6 @@ import (
 	"wattlease/internal/base/power"
 	"wattlease/internal/node/device"
 	"wattlease/internal/node/parts"
-	"wattlease/internal/protocol/lease"
 )
 
 // unread stands for a sample that fails.
@@ -184,22 +183,6 @@ func TestOneFrozenPartDoesNotDiscreditAMeterThatMoves(t *testing.T) {
 	}
 }
 
-func TestAPartThatPassedItsLimitIsUntestedUntilItIsHeldAtIt(t *testing.T) {
-	n, _ := leased(t)
-	for _, step := range []struct {
-		draw     power.Watts
-		untested bool
-	}{{n.parts[0].limit * 102 / 100, false}, {500, true}, {90, true}, {n.parts[0].limit, false}} {
-		for range 4 {
-			n.now = n.now.Add(cpu.Sample)
-			n.read(step.draw, n.parts[1].limit, 200, 50)
-		}
-		if r := n.Sense(); r.Untested != step.untested {
-			t.Errorf("when it draws %v, the node reads %+v", step.draw, r)
-		}
-	}
-}
-
 func TestALimitThatAnotherProgramLiftedBringsNoTrial(t *testing.T) {
 	n, _ := leased(t)
 	for range 2 {
@@ -211,23 +194,5 @@ func TestALimitThatAnotherProgramLiftedBringsNoTrial(t *testing.T) {
 	}
 	if n.Limited(n.now, 0, 500, nil); n.Untested() != 0 {
 		t.Errorf("once its limit has read back, they are %b", n.Untested())
-	}
-}
-
-func TestAReadingSaysWhetherEveryPartIsHeldAtItsLimit(t *testing.T) {
-	n := guarded(t, Config{Parts: []parts.Rating{cpu, cpu, memory}})
-	n.grant(550, 250, lease.NodeTerm)
-	n.run(time.Second)
-	for _, idle := range []bool{false, true, false} {
-		for range 4 {
-			draw := n.parts[0].limit
-			if n.now = n.now.Add(cpu.Sample); idle {
-				draw = 90
-			}
-			n.read(draw, n.parts[1].limit, 50)
-		}
-		if r := n.Sense(); r.Slack != idle {
-			t.Errorf("with a part idle: %v, the node reads %+v", idle, r)
-		}
 	}
 }

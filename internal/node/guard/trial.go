@@ -1,39 +1,64 @@
 package guard
 
 import (
-	"time"
-
 	"wattlease/internal/base/clock"
-	"wattlease/internal/protocol/lease"
+	"wattlease/internal/node/proof"
 )
 
-// The agent ends a device's trial once the node is held at its setting, which one sound part can bring about. So the guard tries each part.
-
-// heldLongEnough is longer than a mean stays at a limit by accident, on its way from idle to far above.
-const heldLongEnough = 250 * time.Millisecond
+// One sound part can make a whole node follow its setting. So the guard tries each part, and remembers those that it has caught.
 
 // slightExcess covers the rounding of readings, and the 1% by which sound parts pass their limits.
 const slightExcess = 0.02
 
 // conduct is what a part's readings say of whether it obeys.
 type conduct struct {
-	untested  bool       // as in device.Reading
-	accused   clock.Time // when it last became so; 0 if that was under an earlier guard
-	heldSince clock.Time // the first of the readings in a row that show it held back; 0 if the last does not
+	untested bool       // as in device.Reading
+	accused  clock.Time // when it last became so; 0 if that was under an earlier guard
+	proof    proof.Proof
 }
 
-// followTrial takes in a reading that estimate has seen, and that may be above the limit.
-func (p *part) followTrial(now clock.Time, s *sensor, passed bool) {
-	notJustIdle := s.Throttled || p.limit-p.Min >= lease.Trial(p.Span())/2
-	switch {
-	case passed || !p.starved || !notJustIdle:
-		if p.heldSince = 0; passed && !p.Fixed() && !p.untested {
-			p.untested, p.accused = true, now
+// followTrials completes a new reading with where the parts stand.
+func (g *Guard) followTrials(now clock.Time) {
+	g.reading.Untested = g.lostCaughtPart
+	for i := range g.parts {
+		p, s := &g.parts[i], &g.sensors[i]
+		switch {
+		case s.works(now) && p.checkDraw(now, s.Draw, g.reach()), !s.works(now) && g.meterShowsExcess(now):
+			p.accuse(now)
+		case !s.works(now) || g.config.Watch: // a watched part's readings only pretend to follow
+			p.proof.Interrupt()
+		default:
+			rating := proof.Rating{Sensor: p.Sensor, Span: p.Span(), Reach: g.lead + g.reach() + g.sheet.Sample}
+			p.proof.Observe(rating, proof.Sample{At: now, Draw: s.Draw, Throttled: p.Flag && s.Throttled, Limit: p.target, Setting: g.budget})
+			p.untested = p.untested && !p.proof.Complete()
 		}
-	case p.heldSince == 0:
-		p.heldSince = now
-	case now.Sub(p.heldSince) >= heldLongEnough:
-		p.untested = false
+		if !p.Fixed() {
+			p.proof.Tell(&g.reading.Parts, i)
+		}
+		g.reading.Untested = g.reading.Untested || p.untested
+	}
+}
+
+// meterShowsExcess reports whether the meter reads more than the limits and the working sensors explain.
+func (g *Guard) meterShowsExcess(now clock.Time) bool {
+	meter := g.meter(now)
+	if meter == nil || g.config.Watch {
+		return false
+	}
+	most := g.config.Rest
+	for i := range g.parts {
+		_, highest := g.parts[i].past.since(now.Add(-g.reach()))
+		if most += highest; g.sensors[i].works(now) {
+			most += max(g.sensors[i].Draw-highest, 0)
+		}
+	}
+	return proof.Exceeds(g.sheet.Sensor, meter.Draw, most)
+}
+
+// accuse takes in that the part may be above its limit.
+func (p *part) accuse(now clock.Time) {
+	if p.proof = (proof.Proof{}); !p.Fixed() && !p.untested {
+		p.untested, p.accused = true, now
 	}
 }
 
@@ -54,9 +79,10 @@ func (g *Guard) Untested() (bits uint64) {
 	return bits
 }
 
-// ResumeTrials takes what Untested returned for the last guard.
-func (g *Guard) ResumeTrials(bits uint64) {
+// ResumeTrials takes the parts that the last guard had on trial, as in Untested, and whether it had one that is missing now.
+func (g *Guard) ResumeTrials(bits uint64, missing bool) {
+	g.lostCaughtPart = missing
 	for i := range g.parts {
-		g.parts[i].untested = bits>>i&1 != 0 && !g.parts[i].Fixed()
+		g.parts[i].untested = bits>>i&1 != 0
 	}
 }

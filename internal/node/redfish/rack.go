@@ -118,7 +118,8 @@ func (r *Rack) Now() clock.Time {
 	return r.now
 }
 
-func now() clock.Time { return clock.Uptime{}.Now() }
+// now is a variable so that tests can run in simulated time.
+var now = clock.Uptime{}.Now
 
 // Devices implements device.Rack.
 func (r *Rack) Devices() []device.Device { return r.devices }
@@ -183,6 +184,8 @@ type asked struct {
 
 // remote is one node, as the lease loop sees it.
 type remote struct {
+	trials trials // only its driver uses these
+
 	rack  *Rack
 	index int
 	wake  chan struct{}

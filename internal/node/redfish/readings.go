@@ -39,7 +39,7 @@ func (s *shape) reading(v view, sensor func(power.Watts) (most power.Watts)) dev
 		}
 	}
 	if held { // The limits move together, so the part that is held gets more only if the others do.
-		r.Tied, r.Slack = unused, unused > 0
+		r.Tied = unused
 	}
 	return r
 }
@@ -47,8 +47,14 @@ func (s *shape) reading(v view, sensor func(power.Watts) (most power.Watts)) dev
 // sample makes a reading of the last view. A BMC that cannot be read gives none, unless its node must be counted as uncapped.
 func (d *driver) sample(at clock.Time) {
 	r := device.Reading{Incomplete: true}
+	if d.remote.trials == nil || d.off { // A node that boots counts as a new one.
+		d.remote.trials = trials{}
+	}
 	if d.view != nil {
 		r = d.shape.reading(d.view, d.Sheet.MostDrawn)
+		if r.At = at; !d.watches() {
+			d.remote.trials.follow(&r, d.shape, d.view, d.Sheet)
+		}
 		d.tell(&d.sensing, map[bool]error{true: errNoReading}[r.Incomplete && !d.off])
 	}
 	if d.watches() {
@@ -70,7 +76,7 @@ var errNoReading = errors.New("the reading is missing, null or 0 W")
 // pretend takes off a watched node's reading what its setting would have withheld, as the guard does. Its energy stays the real one.
 func (d *driver) pretend(r *device.Reading, at clock.Time) {
 	setting := d.found.landed.At(at)
-	r.Tied, r.Slack, r.Retiring = 0, false, d.remote.rack.config.Retired != nil
+	r.Tied, r.Retiring = 0, d.remote.rack.config.Retired != nil
 	if r.Incomplete {
 		r.Guessed = max(r.Draw-setting, 1)
 		return

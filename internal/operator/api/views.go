@@ -172,6 +172,7 @@ type Node struct {
 	Version  string    `json:"version,omitempty" doc:"Of that agent, as it last announced"`
 	Doubt    string    `json:"doubt,omitempty" enum:"quarantined,testing" doc:"Set while a device under this name is in quarantine, or else while an operator's test of it waits for a load"`
 
+	Tested       bool `json:"tested,omitempty" doc:"Its device has passed its last test, wholly or partly, and has not been caught since"`
 	PartlyTested bool `json:"partly_tested,omitempty" doc:"Its last test ended while one of its parts was idle, so that part may still ignore its limit"`
 
 	Key      string    `json:"key,omitempty" enum:"revoked,unused" doc:"Set if its key has ended, and no agent has been heard with a new one"`

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"wattlease/internal/base/hostlist"
@@ -86,7 +85,7 @@ func (cmd *nodeTestCmd) await(ctx context.Context, c *client.Client, revision ui
 			mayPass = mayPass || onProbation[n.Name]
 		}
 		if result := judgeTests(revision, nodes); result.Undecided == "" && !mayPass || time.Now().After(end) {
-			return result, refuseIfCleared(ctx, c, result)
+			return result, nil
 		}
 	}
 }
@@ -97,7 +96,7 @@ func judgeTests(revision uint64, nodes []api.Node) testResult {
 		switch {
 		case n.Doubt == api.DeviceQuarantined && n.State == api.NodeDeparting:
 			failed = append(failed, n.Name)
-		case n.Doubt != "" || n.State != api.NodeOK && n.State != api.NodeThrottled:
+		case n.Doubt != "" || !n.Tested:
 			undecided = append(undecided, n.Name)
 		case n.PartlyTested:
 			partly = append(partly, n.Name)
@@ -108,25 +107,13 @@ func judgeTests(revision uint64, nodes []api.Node) testResult {
 	return testResult{revision, hostlist.Compress(passed), hostlist.Compress(partly), hostlist.Compress(failed), hostlist.Compress(undecided)}
 }
 
-// refuseIfCleared keeps a device that somebody cleared meanwhile from being said to have passed.
-func refuseIfCleared(ctx context.Context, c *client.Client, result testResult) error {
-	entries, err := c.History(ctx, api.HistoryQuery{Limit: 1000})
-	i := slices.IndexFunc(entries, func(e api.Entry) bool {
-		return e.Revision > result.Revision && e.Action == "clear_devices" && e.Refusal == ""
-	})
-	if i >= 0 && result.Passed != "" {
-		return fmt.Errorf("%s cleared devices at revision %d, so it is not known which passed; test them again", entries[i].Actor, entries[i].Revision)
-	}
-	return err
-}
-
 func (r testResult) err() error {
 	switch {
 	case r.Failed != "":
 		return &exitError{exitNotEnforced, fmt.Sprintf("the devices of %s drew more than their settings, and are quarantined", brief(r.Failed))}
 	case r.Undecided != "":
-		return &exitError{exitNotEnforced, fmt.Sprintf("no load has tested %s yet. The next one will, without this command. "+
-			"On a busy node a test waits while a job's minimum is above its setting, a limit leaves no room for it, or a sensor has failed", brief(r.Undecided))}
+		return &exitError{exitNotEnforced, fmt.Sprintf("no load has tested %s yet. The next one will, without this command, unless the node is cleared or removed first. "+
+			"On a busy node a test waits while a job's minimum is above its floor, a limit leaves no room for it, or a sensor has failed", brief(r.Undecided))}
 	case r.Partly != "":
 		return &exitError{exitNotEnforced, fmt.Sprintf("the load left a part of %s idle, so only the other parts have passed; test again under a load that uses every part", brief(r.Partly))}
 	}

@@ -54,6 +54,6 @@ func memberOf(n *state.Node, enclave int) member {
 		name: n.Name, target: n.Target, nodeJobs: jobsOfNode(n), floor: n.TargetFloor(), reserved: n.Reserved, enclave: int32(enclave),
 		limits: n.Range(), highest: n.HighestSetting(), registered: n.Sheet, reported: n.Hardware, circuit: n.Circuit, hold: n.Hold(),
 		floorPending: n.FloorSince != 0, moving: n.Leaving != 0, goingOff: n.Stage().IsSaidOff(), addr: n.Addr, version: n.Version,
-		testing: n.Testing,
+		testing: n.Testing, passed: n.Passed, partly: n.Partly,
 	}
 }

@@ -48,25 +48,26 @@ type Detail struct {
 }
 
 type member struct {
-	name, target string
-	nodeJobs     // at the capture; see jobsOf
-	floor        power.Watts
-	reserved     power.Watts         // the highest floor that its device may have
-	highest      power.Watts         // that its device may be set to
-	limits       datasheet.Range     // what both of the next two allow
-	registered   *datasheet.Sheet    // never changed
-	reported     *datasheet.Hardware // never changed; nil until its agent has been heard
-	circuit      *state.Circuit      // the innermost, or nil; only its name is read
-	hold         datasheet.Hold
-	enclave      int32
-	floorPending bool
-	moving       bool
-	goingOff     bool
-	testing      bool // as in state.Node
-	addr         netip.AddrPort
-	version      string        // of its agent
-	outsider     *outsider     // nil for a member of an enclave
-	strays       []state.Stray // the machines under its name that get no lease
+	name, target   string
+	nodeJobs       // at the capture; see jobsOf
+	floor          power.Watts
+	reserved       power.Watts         // the highest floor that its device may have
+	highest        power.Watts         // that its device may be set to
+	limits         datasheet.Range     // what both of the next two allow
+	registered     *datasheet.Sheet    // never changed
+	reported       *datasheet.Hardware // never changed; nil until its agent has been heard
+	circuit        *state.Circuit      // the innermost, or nil; only its name is read
+	hold           datasheet.Hold
+	enclave        int32
+	floorPending   bool
+	moving         bool
+	goingOff       bool
+	testing        bool // as in state.Node
+	passed, partly bool // likewise
+	addr           netip.AddrPort
+	version        string        // of its agent
+	outsider       *outsider     // nil for a member of an enclave
+	strays         []state.Stray // the machines under its name that get no lease
 	wire.Reading
 }
 

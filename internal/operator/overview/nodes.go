@@ -33,7 +33,7 @@ func (d *Detail) Nodes(names []string, state string) (nodes []api.Node, unknown 
 
 func (d *Detail) describeNode(m *member, described hardwareCache) api.Node {
 	n := api.Node{Name: m.name, State: m.state(), FloorW: int64(m.floor), SettingW: int64(m.Setting), DrawW: m.draw(), Address: addressOf(m.addr), Version: m.version}
-	n.Key, n.Doubt, n.PartlyTested = d.keys[m.name], d.doubtOf(m), m.Partly
+	n.Key, n.Doubt, n.Tested, n.PartlyTested = d.keys[m.name], d.doubtOf(m), m.passed, m.partly
 	if m.registered != nil {
 		n.Hardware = described.of(*m.registered)
 	}

@@ -40,7 +40,9 @@ func (s *State) forgetMachine(n *Node) {
 	n.Unlimited = s.unlimitedOf(n, true)
 	s.setVersion(n, "")
 	s.setOverdraw(n, 0)
+	before := *n
 	s.setTrial(n, false)
+	s.keepDoubts(n, before)
 	s.setHardware(n, nil)
 	n.Addr, n.FoundFloor, n.WasDown = netip.AddrPort{}, 0, false
 	s.reserve(n, n.Reserved)

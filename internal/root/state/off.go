@@ -151,6 +151,7 @@ func (s *State) depart(n *Node) {
 	if n.Home != "" {
 		// Its device may keep its floor while it is off, and draw it as soon as it is powered: see Node.Dormant.
 		s.off[n.Name] = &Node{Name: n.Name, Number: n.Number, Sheet: n.Sheet, Floor: n.Floor, HiddenFloor: n.HiddenFloor, Home: n.Home, Dormant: s.dormantFloor(n, stray), Circuit: n.Circuit}
+		s.keepDoubts(s.off[n.Name], *n)
 		if n.Hardware != nil && n.Hardware.Min < n.Sheet.Min {
 			s.off[n.Name].DormantMin = n.Hardware.Min
 		}

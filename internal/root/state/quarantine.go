@@ -18,6 +18,8 @@ type Trial struct {
 	Node  string
 	On    bool
 	Stray uint64 `cbor:",omitempty"` // the machine's ID, if it gets no lease
+
+	Passed, Partly bool `cbor:",omitempty" format:"7"` // as in Node
 }
 
 // OnTrial yields the nodes that are in quarantine, in no fixed order.
@@ -61,6 +63,7 @@ func (s *State) recordTrials(trials []Trial) {
 			s.recordStrayTrial(t)
 		} else if n := s.nodes[t.Node]; n != nil && (n.OnTrial != t.On || n.Testing || n.Cleared) {
 			s.setTrial(n, t.On)
+			n.Passed, n.Partly = t.Passed, t.Partly
 			s.touch(n)
 		}
 	}
@@ -82,6 +85,7 @@ func (stray Stray) handsQuarantineTo(next Stray) bool {
 }
 
 func (s *State) setTrial(n *Node, on bool) {
+	n.Passed, n.Partly = false, false
 	if n.OnTrial, n.Testing, n.Cleared = on, false, false; on {
 		s.onTrial[n.Name] = n
 	} else {
@@ -90,10 +94,20 @@ func (s *State) setTrial(n *Node, on bool) {
 	s.setOverdraw(n, n.Overdraw) // to keep the totals
 }
 
-// forgetClearings follows a recovery, which may have lost a later quarantine. An agent that still knows of one is believed again.
+// keepDoubts gives a node what outlasts an operator's word that its machine was powered down. That ends a quarantine, of which
+// an agent that runs elsewhere must be told. It decides no test.
+func (s *State) keepDoubts(n *Node, before Node) {
+	if s.Format() >= Format7 {
+		n.Testing, n.OddTest, n.Cleared = before.Testing, before.OddTest, before.OnTrial || before.Cleared
+	}
+}
+
+// forgetClearings follows a recovery, which may have lost a later quarantine or test. An agent that still knows of one is believed again.
 func (s *State) forgetClearings() {
-	for _, n := range s.nodes {
-		n.Cleared = false
+	for _, nodes := range []map[string]*Node{s.nodes, s.off} {
+		for _, n := range nodes {
+			n.Cleared, n.Passed, n.Partly = false, false, false
+		}
 	}
 	for _, strays := range s.strays {
 		for i := range strays {
@@ -111,7 +125,7 @@ func (s *State) planTest(nodes []*Node, _ *Request) (func(), *Refusal) {
 	}
 	return func() {
 		for _, n := range nodes {
-			if !n.Testing {
+			if n.Passed, n.Partly = false, false; !n.Testing {
 				n.Testing, n.OddTest = true, !n.OddTest
 				s.touch(n)
 			}
@@ -143,6 +157,9 @@ func (s *State) planClear(names []string, _ *Request) (func(), *Refusal) {
 }
 
 func (s *State) clearDevices(name string) {
+	if n := s.off[name]; n != nil {
+		n.Testing = false
+	}
 	if n := s.nodes[name]; n != nil && (n.OnTrial || n.Testing) {
 		cleared := n.OnTrial || n.Cleared
 		s.setTrial(n, false)

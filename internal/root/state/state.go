@@ -227,6 +227,8 @@ type Node struct {
 	Testing      bool        `cbor:",omitempty" format:"6"` // an operator wants its device tested
 	OddTest      bool        `cbor:",omitempty" format:"6"` // flips with each new test, so that a manager tells it from the last
 	Cleared      bool        `cbor:",omitempty" format:"6"` // an operator has ended its quarantine, and its agent may not know that yet
+	Passed       bool        `cbor:",omitempty" format:"7"` // its device has passed the last test that was asked for, and has not been caught since
+	Partly       bool        `cbor:",omitempty" format:"7"` // with Passed: some part was idle in that test
 	Hung         bool        `cbor:",omitempty" format:"5"` // see hung.go
 	HungAt       power.Watts `cbor:",omitempty" format:"5"` // as Hang.Setting
 	amongReal    bool        // the state's HasReal

@@ -93,6 +93,7 @@ func (c *checker) committed(command state.Command, result state.Result) {
 	c.checkCircuitsKept()
 	c.checkLost()
 	c.checkWatched()
+	c.followDevices(command.Update, before != s)
 	if s.Cap > c.feed {
 		c.fail("cap_change", "the cap is %d W under a feed of %d W", s.Cap, c.feed)
 	}

@@ -29,6 +29,8 @@ type watchedNode struct {
 	reportedSeq   uint64
 	heard         []clock.Time // by process: the newest reading of its clock that arrived there
 
+	record watchedDevice
+
 	floor           power.Watts // as last saved
 	floorRevision   uint64
 	highest         power.Watts // as last saved; 0 for any

@@ -36,10 +36,12 @@ type node struct {
 	late       []model.Write  // that a flaw keeps from the device for now, oldest first
 	flaws      flaws
 
-	wasFaulty   bool     // its device has been held, or has had a broken part
-	disobeys    bool     // its device is held at its highest setting
-	exposure    exposure // of that
-	hidesSettle bool     // its device describes itself as obeying at once, whatever its sheet says
+	wasFaulty   bool       // its device has been held, or has had a broken part
+	disobeys    bool       // its device is held at its highest setting
+	stuckSince  clock.Time // when that began; Never if the machine has booted since
+	quarantined bool       // as its agents keep it, until the machine boots
+	exposure    exposure   // of that
+	hidesSettle bool       // its device describes itself as obeying at once, whatever its sheet says
 
 	mode    datasheet.Mode // of its guard, if it has one
 	untold  bool           // as in datasheet.Sheet
@@ -63,6 +65,7 @@ func (n *node) install(sheet datasheet.Sheet, floor power.Watts) {
 	}
 	n.sheet, n.setting, n.late = sheet, device.Setting{Cap: floor, Floor: floor}, nil
 	n.device = model.New(config, model.Write{Setting: n.setting, Serial: n.serial})
+	n.stuckSince, n.quarantined = clock.Never, false
 	if n.w.partDevices != nil {
 		n.assemble()
 	}
@@ -95,7 +98,9 @@ func (n *node) boot() {
 	if n.waits = n.guard != nil && !n.guard.admit(); n.waits {
 		return
 	}
-	n.agent = agent.New(agent.Config{Node: n.name, Serial: n.key, Run: n.run, Untold: n.untold, Roots: n.w.rootAddrs}, n, &n.process)
+	config := agent.Config{Node: n.name, Serial: n.key, Run: n.run, Untold: n.untold, Roots: n.w.rootAddrs}
+	config.Quarantined, config.KeepQuarantine = n.quarantined, func(on bool) { n.quarantined = on }
+	n.agent = agent.New(config, n, &n.process)
 }
 
 func (n *node) receive(_ clock.Time, from netip.AddrPort, m wire.Message) {

@@ -101,6 +101,41 @@ func TestAStuckDevicePassesNoTestUnderALightLoad(t *testing.T) {
 	}
 }
 
+func TestAStuckDevicePassesNoTestUnderALoadThatSweepsThroughItsSettings(t *testing.T) {
+	for _, device := range []string{"ideal", "inband", "gpu", "bmc"} {
+		for _, length := range []time.Duration{2 * time.Second, 6 * time.Second, 20 * time.Second, time.Minute} {
+			t.Run(fmt.Sprint(device, " in ", length), func(t *testing.T) {
+				sheet, _ := datasheet.Named(device)
+				s := newScriptOn(t, sheet, 1, ample)
+				s.disobey(s.node(1))
+				s.setDemand(s.node(1), lowest)
+				s.wait(5 * time.Second)
+				s.save(state.Request{Kind: state.TestDevices, Nodes: "n1"})
+				for range 3 {
+					s.sweepDemand(s.node(1), length)
+					s.wait(length)
+					s.setDemand(s.node(1), lowest)
+					s.wait(15 * time.Second)
+				}
+				if s.log.state.Node("n1").Passed {
+					t.Error("it has passed")
+				}
+			})
+		}
+	}
+}
+
+func TestAStuckDevicePassesNoTestAtItsHighestSetting(t *testing.T) {
+	sheet, _ := datasheet.Named("bmc")
+	s := newScriptOn(t, sheet, 1, ample)
+	s.enforce(state.Request{Kind: state.SetFloor, Nodes: "n[1-2]", Watts: highest - 200})
+	s.disobey(s.node(1))
+	s.save(state.Request{Kind: state.TestDevices, Nodes: "n[1-2]"})
+	if s.wait(30 * time.Second); !s.log.state.Node("n1").OnTrial || s.log.state.Node("n2").Testing {
+		t.Errorf("the stuck one must fail, and the sound one pass: %s", s.potentials())
+	}
+}
+
 func TestADeviceWithALowMaximumCanPassItsTest(t *testing.T) {
 	sheet, _ := datasheet.Named("inband")
 	s := newScriptOn(t, sheet, 2, 4*(highest-lowest))
@@ -123,5 +158,37 @@ func TestATestJustAfterAPassedOneIsMadeAnew(t *testing.T) {
 	s.save(test)
 	if s.await(10*time.Second, func() bool { return !s.log.state.Node("n1").Testing }); !s.anyQuarantine() {
 		t.Error("the device has passed by its earlier test")
+	}
+}
+
+func TestSwitchingANodeOffEndsItsQuarantineButNotItsTest(t *testing.T) {
+	s, _ := newTrialScript(t)
+	s.setDemand(s.node(2), lowest)
+	s.wait(5 * time.Second)
+	s.save(state.Request{Kind: state.TestDevices, Nodes: "n2"})
+	heal := []func(){s.isolate(s.node(1).self()), s.isolate(s.node(2).self())} // like those of BMCs, their agents go on running
+	s.wait(2 * reuseLimit)
+	s.enforce(state.Request{Kind: state.NodesOff, Nodes: "n[1-2]"})
+	s.enforce(state.Request{Kind: state.NodesOn, Nodes: "n[1-2]"})
+	heal[0]()
+	heal[1]()
+	s.wait(20 * time.Second)
+	if tested := s.log.state.Node("n2"); s.anyQuarantine() || !tested.Testing || tested.Passed {
+		t.Errorf("n2 is %+v: %s", tested, s.potentials())
+	}
+}
+
+func TestAQuarantineOutlastsARestoreAndARestartOfItsAgent(t *testing.T) {
+	s := newScript(t, 3, 3000)
+	backup := s.log.state.Snapshot()
+	s.disobey(s.node(1))
+	s.wait(5 * time.Second)
+	s.setDemand(s.node(1), lowest)
+	s.wait(10 * time.Second)
+	start := s.node(1).down()
+	s.restore(backup, s.log.state.Cap)
+	start()
+	if s.wait(10 * time.Second); !s.anyQuarantine() {
+		t.Error("the roots know of no quarantine")
 	}
 }

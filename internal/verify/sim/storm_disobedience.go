@@ -29,7 +29,7 @@ func drawsDisobedience(seed uint64) bool { return rand.New(rand.NewPCG(seed, 36)
 // disobey has a device ignore its grants, and its node want all that it can draw, until the result is called.
 func (w *world) disobey(n *node) (obey func()) {
 	w.note("%s ignores its grants", n)
-	n.disobeys, n.wasFaulty, n.exposure = true, true, exposure{}
+	n.disobeys, n.stuckSince, n.wasFaulty, n.exposure = true, w.now, true, exposure{}
 	n.device.Hold(n.sheet.Max)
 	w.setDemand(n, highest)
 	return func() {

@@ -56,8 +56,7 @@ type daemon struct {
 	hardware datasheet.Hardware
 	floors   floorFile
 	failures rate.Sometimes
-	untested uint64 // as last sent on trials
-	trials   chan uint64
+	trials   trials
 
 	events   chan func(now clock.Time)
 	done     chan struct{} // closed when the state machine no longer runs
@@ -79,14 +78,14 @@ func Run(ctx context.Context, config Config) error {
 		events: make(chan func(clock.Time)), done: make(chan struct{}), failures: rate.Sometimes{Interval: failureGap},
 	}
 	defer close(d.done)
-	d.untested, d.trials = config.loadTrials(), make(chan uint64)
-	defer close(d.trials)
+	d.trials = config.loadTrials()
+	defer close(d.trials.changes)
 	go d.saveTrials()
 	config.Node.Floor = d.floors.load()
 	if d.Guard, err = guard.New(config.Node, d.startWorkers()); err != nil {
 		return err
 	}
-	d.ResumeTrials(d.untested)
+	d.ResumeTrials(d.trials.untested, len(d.trials.missing) > 0)
 	if err := d.awaitFloor(guard.Guarding); err != nil {
 		return err
 	}

@@ -1,25 +1,47 @@
 package guardd
 
 import (
-	"fmt"
+	"encoding/json"
 	"os"
 	"testing"
 	"time"
 )
 
 func TestAPartsTrialLastsUntilTheMachineBoots(t *testing.T) {
-	for boots, want := range []bool{true, false} {
+	for _, c := range []struct {
+		boots uint64
+		gone  bool // the part is
+		want  bool
+	}{{want: true}, {gone: true, want: true}, {boots: 1}} {
 		onMachine(t, func(t *testing.T, m *machine) {
-			if err := os.WriteFile(m.config.trialsFile(), fmt.Appendf(nil, trialsFormat, m.config.ID, 0b10), 0o600); err != nil {
+			name := m.config.Parts.Parts[1].Describe().Name
+			if c.gone {
+				name = "another"
+			}
+			saved, _ := json.Marshal(savedTrials{Machine: m.config.ID, Untested: []string{name}})
+			if err := os.WriteFile(m.config.trialsFile(), saved, 0o600); err != nil {
 				t.Fatal(err)
 			}
-			m.config.ID += uint64(boots)
+			m.config.ID += c.boots
 			m.start()
 			driver := m.dial()
 			time.Sleep(time.Second)
-			if reading, err := driver.Sample(t.Context()); err != nil || reading.Untested != want {
-				t.Errorf("after %d boots it reads %+v: %v", boots, reading, err)
+			if reading, err := driver.Sample(t.Context()); err != nil || reading.Untested != c.want {
+				t.Errorf("with %+v it reads %+v: %v", c, reading, err)
 			}
 		})
 	}
+}
+
+func TestATrialStaysWithItsPartWhenAnotherIsGone(t *testing.T) {
+	onMachine(t, func(t *testing.T, m *machine) {
+		d := &daemon{config: m.config, trials: trials{changes: make(chan uint64, 1)}}
+		d.trials.changes <- 0b10
+		close(d.trials.changes)
+		d.saveTrials()
+		d.config.Parts.Parts = d.config.Parts.Parts[1:]
+		if loaded := d.config.loadTrials(); loaded.untested != 0b1 || loaded.missing != nil {
+			t.Errorf("the next guard has %+v", loaded)
+		}
+	})
 }
