@@ -74,7 +74,9 @@ func (s *server) surroundings() overview.Surroundings {
 	roots := s.roots(status)
 	s.addVersions(roots)
 	s.addRecordsProblems(roots, status.ID)
-	return overview.Surroundings{Roots: roots, CanSave: status.CanCommit(), Datagrams: s.root.Datagrams()}
+	around := overview.Surroundings{Roots: roots, CanSave: status.CanCommit(), Datagrams: s.root.Datagrams()}
+	around.Bills.Full, around.Bills.Shortfall = s.root.Jobs().Shortfalls()
+	return around
 }
 
 func (s *server) roots(status consensus.Status) []api.Root {

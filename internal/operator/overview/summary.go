@@ -310,6 +310,7 @@ type Surroundings struct {
 	Roots     []api.Root
 	CanSave   bool // a majority of them can write their disks
 	Datagrams datagram.Stats
+	Bills     BillsRoom
 }
 
 // Status describes the whole cluster.

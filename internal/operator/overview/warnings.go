@@ -47,6 +47,7 @@ func (s *Summary) warnings(status api.Status, around Surroundings) []api.Warning
 	}
 	s.warnOfChanges(&w, status)
 	s.warnOfScheduler(&w)
+	around.Bills.warn(&w, s.Time)
 	return w.Describe()
 }
 

@@ -73,6 +73,8 @@ var (
 	RecordsUnwritten = declare("records_unwritten", ticket,
 		"A root cannot write its records of jobs. While it leads, `usage` and `backup` fail",
 		RootDiskStalled)
+	BillsIncomplete = declare("bills_incomplete", ticket,
+		"A bound has left gaps in bills within a day, or today's jobs have no room for their records")
 
 	// This is not the real cluster.
 	Rehearsal = declare("rehearsal", ticket,

@@ -165,13 +165,17 @@ func (b *Book) inherit(i *Inheritance) {
 func (b *Book) addLost(label Label) *Run {
 	b.LastRun++
 	r := &Run{Label: label, Serial: b.LastRun, Revival: &Revival{}}
+	r.Resumed = b.Format7 && label.Repeat && IsMonthsEnd(label.Started) // so an earlier end of its job ends it too
 	b.insert(r)
 	return r
 }
 
-// wasGuessedIn reports whether a record is an earlier recovery's guess at a run that only a file had. The run may be nil.
+// wasGuessedIn reports whether a record is an earlier recovery's guess at a run that the backup lacks: only a file had it, or a month's end has cut it off since. The run may be nil.
 func (r *Run) wasGuessedIn(kept *Inheritance) bool {
-	return r != nil && r.CopiedAt != 0 && r.Ended != 0 && kept.Number != 0 && kept.EndGuessed
+	if r == nil || r.Ended == 0 || kept.Number == 0 || !kept.EndGuessed {
+		return false
+	}
+	return r.CopiedAt != 0 || r.Revival != nil && r.Revival.Lost.From < r.From
 }
 
 // adopt has a run correct such a record from now on. The record serves as its copy, if it has more time measured.

@@ -133,7 +133,7 @@ func (t *timeline) nearest(date int64, edgeOf func(stretch) int64) int64 {
 	best, least := date, int64(dateSlack)
 	for _, run := range t.booked {
 		edge := edgeOf(run)
-		if distance := max(edge-date, date-edge); distance <= least && run.length() > 0 {
+		if distance := max(edge-date, date-edge); distance <= least && run.length() > 0 && !(t.Format7 && billing.IsMonthsEnd(edge)) { // no notice has dated a cut
 			best, least = edge, distance
 		}
 	}

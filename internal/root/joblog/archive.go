@@ -23,7 +23,7 @@ const (
 	JobDays   = 35
 	totalDays = 410
 
-	// maxBytes bounds the records. Past it the oldest days go early, and a day that has it all takes no more.
+	// maxBytes bounds the records. Past it the oldest days go early, and a day that has it all takes only totals; see full.go.
 	maxBytes = 256 << 20
 
 	// A file has the first of these formats until its log has format 4, so that the last release can read it. Format 1 had no checksums; see upgrade.
@@ -44,6 +44,7 @@ type head struct {
 	position
 	Dropped uint64 `cbor:",omitempty"` // the highest number of any record that has gone with its day
 	Lacks   lack
+	Full    fullDay `cbor:",omitzero"`
 
 	// These are for the records of format 3; see format3.go.
 	Cursors  map[int]Cursor // how far each other root's have been copied
@@ -177,7 +178,7 @@ type change struct {
 	contents
 	maxBytes int
 	edited   map[totalsKey]*storedTotals // are written at the end
-	refused  int                         // records that there was no room for
+	refused  []billing.Record            // there was no room for these
 }
 
 func (a *archive) update(edit func(*change)) error {
@@ -221,8 +222,8 @@ func (c *change) put(r billing.Record) {
 	switch oldSize := c.jobs.get(jobKey(r.Key), &old); {
 	case dayOf(&r) <= c.Sealed:
 		c.Dropped = max(c.Dropped, r.Number)
-	case old == nil && c.Bytes > c.maxBytes && dayOf(&r) == c.oldestDay():
-		c.refused++
+	case old == nil && c.isFull(dayOf(&r)):
+		c.refuse(r)
 	case old == nil:
 		c.insert(r)
 	case !replaces(&r, &old.Record):
@@ -344,8 +345,9 @@ func (a *archive) save(n news, now int64) (refused int, _ error) {
 			}
 			c.put(r)
 		}
+		c.countRefused()
 		c.putAll(&batch{Pages: n.pages})
-		if refused, c.position = c.refused, n.position; c.Last != 0 {
+		if refused, c.position = len(c.refused), n.position; c.Last != 0 {
 			c.Format = format
 		}
 		c.copyOpenPage(n.openPage, n.newEpoch)

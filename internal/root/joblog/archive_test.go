@@ -144,6 +144,28 @@ func TestAFloodOfJobsOrNamesTakesBoundedRoom(t *testing.T) {
 	}
 }
 
+func TestJobsPastADaysRoomAreInItsTotalsAndNamedAsUnlisted(t *testing.T) {
+	const jobs = 300
+	k, a := newKeeper(t)
+	a.maxBytes = 5000
+	for i := range uint64(jobs) {
+		r, at := numbered(ended(fmt.Sprint(i), 7, "ana", 2), firstNumber+2*i+1, 0), position{Last: firstNumber + 2*i + 2}
+		for range 2 { // as after a write that seemed to fail
+			must(a.save(news{position: at, records: []billing.Record{r, numbered(r, r.Number+1, r.Number)}}, 0))
+		}
+	}
+	other, _ := newKeeper(t)
+	copyAll(other, k, 0)
+	must(0, k.Save(true))
+	usage, copied := must(k.Usage(ByUser, 7, 7)), must(other.Usage(ByUser, 7, 7))
+	if full, _ := k.Shortfalls(); usage.Names["ana"].Joules != 2*jobs || full != 7 || len(must(k.Extent()).Unlisted) != 1 {
+		t.Errorf("the totals are %+v, and day %d is full", usage, full)
+	}
+	if len(usage.Lost) != 1 || !slices.Equal(copied.Lost, usage.Lost) {
+		t.Errorf("%v has no records, and by a copy %v", usage.Lost, copied.Lost)
+	}
+}
+
 func TestAJobThatRunsAgainAfterTheBookHasForgottenItCountsOnce(t *testing.T) {
 	k, a := newKeeper(t)
 	first, second := ended("7", 100, "ana", 5), ended("7", 101, "ana", 5)

@@ -40,6 +40,7 @@ type batchOf[Record, Totals, Page any] struct {
 	Running  []billing.Inheritance `cbor:",omitempty"`
 	Proofs   []state.LimitProof    `cbor:",omitempty"` // they come with Running
 	Readings feedlog.Copy          `cbor:",omitzero"`  // and so do these
+	Unlisted []Period              `cbor:",omitempty"` // as in Extent
 	standing
 
 	anew bool // it begins at the start of the feed, whatever the cursor was
@@ -107,6 +108,7 @@ func (c *contents) batchAfter(after Cursor) (b rawBatch) {
 		b.Next.Place, b.anew = 0, true
 	}
 	size := 0
+	b.Unlisted = c.unlisted()
 	for place, value := range c.feed.from(placeKey(b.Next.Place + 1)) {
 		if b.More = size >= batchBytes; b.More {
 			break
@@ -152,6 +154,7 @@ func (c *change) putAll(b *batch) {
 	for _, r := range b.Records {
 		c.put(r)
 	}
+	c.copyUnlisted(b.Unlisted)
 	for _, p := range b.Pages {
 		c.putPage(p)
 	}

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"wattlease/internal/root/boltfile"
@@ -35,6 +36,8 @@ type file struct {
 	path string
 	log  *slog.Logger
 	now  func() int64
+
+	full atomic.Uint32 // the Day of head.Full, as the file was last used
 
 	mu      sync.Mutex // is held throughout a use, since a panic in bbolt can leave its own locks held
 	archive *archive
@@ -117,7 +120,9 @@ func (f *file) use(do func(*archive) error) error {
 		if err := f.upgradeIfPlain(a); err != nil {
 			return err
 		}
-		return do(f.archive)
+		err := do(f.archive)
+		f.full.Store(uint32(f.archive.latest.Full.Day))
+		return err
 	})
 }
 

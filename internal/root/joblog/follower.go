@@ -48,6 +48,8 @@ type follower struct {
 	heardReadings map[int]feedlog.Copy // by root
 	jumps         int                  // how often it has skipped entries, and so perhaps proofs
 
+	shortfall billing.Shortfall // the book's
+
 	former      formerBook
 	formerSpent bool // the switch to format 4 was over a day ago
 }
@@ -77,6 +79,7 @@ func epochOf(number uint64) uint64 { return number >> 32 }
 // follow may read s only until the entry that opens the book.
 func (f *follower) follow(s *state.State, b *state.Booked, now func() int64) {
 	book, jumped := b.Book, f.moveTo(b)
+	f.shortfall = book.Shortfall
 	f.formerSpent = book.Converted != 0 && book.Now-book.Converted > dayMillis
 	if f.Last == 0 && (book.LastRecord == 0 || !jumped) {
 		f.followFormer(s, jumped, now)

@@ -16,16 +16,17 @@ const sievesAtOnce = 4
 
 // Extent says which records of jobs an archive has.
 type Extent struct {
-	Days   []Day // that have any, in order
-	Sealed Day   // the days up to this one have only totals
-	Lost   []Period
-	Moved  []billing.Record // those whose ends have been corrected into another day
+	Days     []Day // that have any, in order
+	Sealed   Day   // the days up to this one have only totals
+	Lost     []Period
+	Unlisted []Period         // in which there was no room for records
+	Moved    []billing.Record // those whose ends have been corrected into another day
 }
 
 // Extent describes the archive. Call AwaitWhole first.
 func (k *Keeper) Extent() (extent Extent, _ error) {
 	err := k.view(func(c *contents) {
-		extent = Extent{slices.DeleteFunc(c.days(), func(day Day) bool { return day <= c.Sealed }), c.Sealed, c.Lacks.Periods, c.moved()}
+		extent = Extent{slices.DeleteFunc(c.days(), func(day Day) bool { return day <= c.Sealed }), c.Sealed, c.Lacks.Periods, c.unlisted(), c.moved()}
 		c.fail(c.Lacks.check())
 	})
 	return extent, err

@@ -55,6 +55,8 @@ type Totals struct {
 	OtherUnwitnessed int64            `cbor:",omitempty"`
 
 	Guessed int64 `cbor:",omitempty"` // how many of the jobs have a guessed end, and so may belong to another day
+
+	Unlisted int64 `cbor:",omitempty"` // the earliest end of a run whose record found no room, or 0
 }
 
 func (t *Totals) add(name string, sums billing.Sums, repeats, unwitnessed, sign int64, room int) {
@@ -218,6 +220,7 @@ func (c *contents) usage(by Grouping, first, last Day) Usage {
 		day.Totals = Totals{Names: day.Names}
 		c.totals.read(key, value, &day)
 		usage.Others.Add(day.Others, 1)
+		usage.Lost = append(usage.Lost, day.unlisted(parseTotalsKey(key).Day)...)
 		for name, sums := range day.Names {
 			usage.add(name, sums, day.Repeats[name], day.Unwitnessed[name], 1, maxRows)
 		}

@@ -89,3 +89,16 @@ func TestANoticeThatHasWaitedOverAMonthsEndEndsBothRuns(t *testing.T) {
 	d.start(monthsEnd - 10)
 	d.wantAroundMonthsEnd(-100, -20, -10, 0, 0, 1000)
 }
+
+func TestADateNearAMonthsEndIsNotMovedOntoIt(t *testing.T) {
+	for _, end := range []float64{-1, 1} {
+		d := newDated(t)
+		d.start(monthsEnd - 100)
+		d.list(monthsEnd+10, "running", 0, 0, 0)
+		if d.account(0, monthsEnd+30, []float64{monthsEnd - 100, monthsEnd + end}); end < 0 {
+			d.wantAroundMonthsEnd(-100, end)
+		} else {
+			d.wantAroundMonthsEnd(-100, 0, 0, end)
+		}
+	}
+}

@@ -86,8 +86,8 @@ func (b *billingRun) checkAgainstSchedule() {
 			ran := billing.Period{From: max(p.From, b.dateOf(job.Start)), Until: min(p.Until, b.dateOf(endOf(job)))}
 			owed, sheet := b.owedBy(job, ran), b.scenario.Machine.Sheet(job.Nodes[0])
 			allowed := (0.01 + sheet.Bias) * max(owed, 100*sheet.Sample.Seconds()*float64(sheet.Max)*float64(len(job.Nodes)))
-			unrecorded := b.filesLost && ran.From < b.lost.Until || b.unheard[job.ID] // dates cannot reach into the time of other jobs' kept records
-			if joules := float64(paid.Joules); joules > owed+allowed || !unrecorded && joules+float64(paid.Gap)*float64(sheet.Max)/1000 < owed-allowed {
+			mayLack, mayTake := b.isUnrecorded(job), slices.ContainsFunc(b.sharersOf(job), b.isUnrecorded)
+			if joules := float64(paid.Joules); !mayTake && joules > owed+allowed || !mayLack && joules+float64(paid.Gap)*float64(sheet.Max)/1000 < owed-allowed {
 				b.t.Errorf("%s owes %.0f J for %v, and pays %+v", job.ID, owed, ran, paid)
 			}
 		}
@@ -103,21 +103,26 @@ func (b *billingRun) noteRestore(filesKept bool) {
 	}
 }
 
+// isUnrecorded reports whether a restore has left nothing of a job's start. Dates cannot add it, since other jobs' records may have that time.
+func (b *billingRun) isUnrecorded(job scenario.Job) bool {
+	return b.unheard[job.ID] || b.filesLost && b.dateOf(job.Start) < b.lost.Until
+}
+
+func (b *billingRun) sharersOf(job scenario.Job) []scenario.Job {
+	return slices.DeleteFunc(slices.Clone(b.jobs), func(other scenario.Job) bool { return job.ID != guestOf(other.ID) && other.ID != guestOf(job.ID) })
+}
+
 // owedBy returns a job's part of what its nodes drew in a period, by the manual's rules.
 func (b *billingRun) owedBy(job scenario.Job, p billing.Period) (owed float64) {
 	if p.Length() == 0 {
 		return 0
 	}
 	owed = b.joules(job.Nodes, p.From, p.Until)
-	for _, other := range b.jobs {
-		isHost := job.ID == guestOf(other.ID)
-		if !isHost && other.ID != guestOf(job.ID) {
-			continue
-		}
+	for _, other := range b.sharersOf(job) {
 		theirs := 1.0
 		if b.shares != nil {
 			theirs = float64(b.shares[other.ID][0].GPUs) / float64(b.shares[other.ID][0].GPUs+b.shares[job.ID][0].GPUs)
-		} else if isHost {
+		} else if job.ID == guestOf(other.ID) {
 			theirs = 0
 		}
 		both := slices.DeleteFunc(slices.Clone(job.Nodes), func(node int) bool { return !slices.Contains(other.Nodes, node) })
