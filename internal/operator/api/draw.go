@@ -15,6 +15,7 @@ type Draw struct {
 	UnseenW      int64 `json:"unseen_w" doc:"The most by which one node's sensor can be off, if its window leaves out a part of each sample"`
 	MisdatedMS   int64 `json:"misdated_ms" doc:"By how much their ages may be wrong"`
 	ShortestTTLS int64 `json:"shortest_ttl_s" doc:"Of a load that has a fallback. Under it, a reading counts for one second"`
+	TakesLosses  bool  `json:"takes_losses,omitempty" doc:"A load may have losses, and a line dead. Roots of 0.6.0 refuse those"`
 }
 
 // DrawnSecond is the nodes' mean draw in one second.
@@ -34,16 +35,28 @@ type LoadTerms struct {
 	Troubled  int    `json:"troubled,omitempty" doc:"The lines of its table that are doubted or have lost a feed"`
 }
 
-// Metered is what a reader has seen of a meter. It is shown to operators, and takes nothing off the cap.
+// Metered is what a reader has seen of a meter. It is shown to operators, and only its losses take anything off the cap.
 type Metered struct {
 	ByReader      bool  `json:"by_reader,omitempty" doc:"Always set in an answer"`
 	IncludesNodes bool  `json:"includes_nodes,omitempty"`
-	ReadingW      int64 `json:"reading_w" minimum:"0" maximum:"10000000000" doc:"The meter's last reading that was believed; 0 for none"`
+	ReadingW      int64 `json:"reading_w" minimum:"0" maximum:"10000000000" doc:"The meter's last reading that was believed. There is none if stands_ms is 0 too"`
 	OtherW        int64 `json:"other_w" minimum:"0" maximum:"10000000000" doc:"That less the nodes' draw at the time, with no margin"`
 
 	PeakW    int64 `json:"peak_w,omitempty" minimum:"0" maximum:"10000000000" doc:"The highest of its last few readings. This and the next two are for the record of the feed"`
 	AgeMS    int64 `json:"age_ms,omitempty" minimum:"0" maximum:"600000" doc:"Since the reading's time ended"`
 	StandsMS int64 `json:"stands_ms,omitempty" minimum:"0" maximum:"600000" doc:"For how much of the time since the reading before it may stand"`
+
+	Losses Losses `json:"losses,omitzero" required:"false"`
+}
+
+// HasReading is true of a steady meter that reads 0 W too.
+func (m *Metered) HasReading() bool { return m.ReadingW != 0 || m.StandsMS != 0 }
+
+// Losses has the roots raise a load along with its limit, by what the nodes' supplies then lose.
+type Losses struct {
+	PPM          int64 `json:"ppm" minimum:"0" maximum:"1000000" doc:"The millionths by which the meter sees more than the nodes' sensors"`
+	ForW         int64 `json:"for_w" minimum:"0" maximum:"10000000000" doc:"The limit whose losses load_w has"`
+	FallbackForW int64 `json:"fallback_for_w" minimum:"0" maximum:"10000000000" doc:"The limit whose losses fallback_w has"`
 }
 
 // CircuitTable is what meters take off circuits' limits.
@@ -61,6 +74,9 @@ type CircuitLoad struct {
 	Doubted   bool   `json:"doubted,omitempty" doc:"Its meter is not believed, which status then says"`
 	AloneW    int64  `json:"alone_w,omitempty" minimum:"0" doc:"Its limit while a feed is lost, and once the TTL is over"`
 	Lost      bool   `json:"lost,omitempty" doc:"A feed is lost"`
+	Dead      bool   `json:"dead,omitempty" doc:"That was read, and is no failure to read it. Other readers then wait for the feed too"`
+
+	Losses Losses `json:"losses,omitzero" required:"false"`
 }
 
 // CircuitDraws has an item in each list for each circuit, in the byte order of their names.
@@ -69,6 +85,7 @@ type CircuitDraws struct {
 	LimitW  []int64         `json:"limit_w"`
 	FloorsW []int64         `json:"floors_w"`
 	Seconds []CircuitSecond `json:"seconds" doc:"The oldest first, and at most 10"`
+	Dead    []string        `json:"dead,omitempty" doc:"Those for which a table says so"`
 }
 
 // CircuitSecond is as a DrawnSecond, for each circuit.

@@ -138,7 +138,7 @@ func collectSchedule(out emitter, s api.Status) {
 	for _, l := range s.Loads {
 		gauge(out, "load_watts", "What is taken off the cap for another load.", l.LoadW, "load", l.Name)
 		flag(out, "load_silent", "Whether a load's meter has gone quiet.", l.Silent, "load", l.Name)
-		if l.Meter.ReadingW != 0 && !l.Silent {
+		if l.Meter.HasReading() && !l.Silent {
 			gauge(out, "meter_watts", "A meter's last reading that was believed.", l.Meter.ReadingW, "load", l.Name)
 			gauge(out, "meter_other_watts", "That less the nodes' draw at the time, with no margin.", l.Meter.OtherW, "load", l.Name)
 		}

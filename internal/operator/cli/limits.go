@@ -98,7 +98,7 @@ func printSchedule(p printer, s api.Schedule) {
 			continue
 		}
 		p.row("load", fmt.Sprintf("%s takes %s (%s)", l.Name, exact(l.LoadW), meterState(l)))
-		if m := l.Meter; m.ReadingW != 0 && !l.Silent {
+		if m := l.Meter; m.HasReading() && !l.Silent {
 			p.row("meter", describeMeter(l))
 		}
 	}

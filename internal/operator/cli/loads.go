@@ -53,7 +53,7 @@ func meterState(l api.Load) string {
 		return "meter silent"
 	case l.TTLS == 0:
 		return "fixed"
-	case l.Meter.ByReader && l.Meter.ReadingW == 0:
+	case l.Meter.ByReader && !l.Meter.HasReading():
 		return "no reading yet"
 	}
 	return "metered"

@@ -1,8 +1,10 @@
 package meter
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"wattlease/internal/base/clock"
@@ -25,7 +27,7 @@ const (
 	// slowestScrape is the longest time between two scrapes under which a sound feed stays read.
 	slowestScrape = unreadAfter - FeedPoll
 
-	// mostOfAFeed is above any feed's volts or watts. Sources give larger numbers for "no value".
+	// mostOfAFeed is above any feed's volts or watts. Sources give larger numbers, or 65535, for "no value".
 	mostOfAFeed = 1e9
 )
 
@@ -35,33 +37,43 @@ type Feeds struct {
 	LostUnder float64     // a feed is lost if any of its values is lower
 
 	sides [2]side
+	heard clock.Time // until when another reader's word on a dead feed counts
 }
 
 type side struct {
 	well      clock.Time // when it last showed that, at the earliest; 0 for never
 	stamp     int64      // of that sample, if it was scraped. A server whose clock is set back gives older ones as new
 	back      clock.Time // when it counts again
+	dead      clock.Time // the same, from the last value that showed it dead
 	complaint error
 }
 
 // Check returns why the values of a poll that began at some time show no live feed, or nil.
 func (f *Feeds) Check(began clock.Time, values []Value) error {
+	return cmp.Or(f.checkLive(values), checkScrapes(values), checkAge(began, values))
+}
+
+func (f *Feeds) checkLive(values []Value) error {
 	for _, v := range values {
 		if !(v.Watts >= f.LostUnder) { // so written, it takes NaN too
 			return fmt.Errorf("it reads %.6g, which is under %.6g", v.Watts, f.LostUnder)
 		}
-		if v.Watts > mostOfAFeed {
-			return fmt.Errorf("it reads %.6g, which no feed can give", v.Watts)
+		if v.Watts > mostOfAFeed || v.Watts == math.MaxUint16 {
+			return fmt.Errorf("it reads %.6g, which stands for no value", v.Watts)
 		}
 	}
+	return nil
+}
+
+func checkAge(began clock.Time, values []Value) error {
 	if age := began.Sub(oldest(began, values)); age > unreadAfter {
 		return fmt.Errorf("its reading is %v old, and a feed must be read every %v", age.Round(time.Second/10), FeedPoll)
 	}
 	return nil
 }
 
-// CheckScrapes returns why a sound feed that gave those values would count as lost, or nil.
-func CheckScrapes(values []Value) error {
+// checkScrapes returns why a sound feed that gave those values would count as lost, or nil.
+func checkScrapes(values []Value) error {
 	for _, v := range values {
 		if v.Scrape.Every > slowestScrape {
 			return fmt.Errorf("it is scraped every %v, so it would count as lost; a feed must be scraped every %v", v.Scrape.Every.Round(time.Second/10), FeedPoll)
@@ -78,8 +90,12 @@ func (f *Feeds) Read(began, now clock.Time, feed int, values []Value, failure er
 		s.complaint = failure
 		return
 	}
-	if err := f.Check(began, values); err != nil {
-		s.complaint, s.back = err, now.Add(backAfter)
+	if err := f.checkLive(values); err != nil {
+		s.complaint, s.back, s.dead = err, now.Add(backAfter), now.Add(backAfter)
+		return
+	}
+	if err := checkAge(began, values); err != nil {
+		s.complaint = err
 		return
 	}
 	if s.well != 0 && now.Sub(s.well) > unreadAfter {
@@ -107,13 +123,27 @@ func (f *Feeds) Loss(now clock.Time) error {
 			return fmt.Errorf("feed %c: %w", 'a'+feed, s.complaint)
 		}
 	}
+	if now < f.heard {
+		return errors.New("another reader has read a feed as dead")
+	}
 	if f.isLost(now) {
 		return errors.New("a feed has not answered")
 	}
 	return nil
 }
 
-func (f *Feeds) isLost(now clock.Time) bool { return f.sides[0].isLost(now) || f.sides[1].isLost(now) }
+func (f *Feeds) isLost(now clock.Time) bool {
+	return f.sides[0].isLost(now) || f.sides[1].isLost(now) || now < f.heard
+}
+
+func (f *Feeds) wasReadDead(now clock.Time) bool { return now < max(f.sides[0].dead, f.sides[1].dead) }
+
+// hearDead takes a word that may be about this very moment.
+func (f *Feeds) hearDead(now clock.Time) {
+	if !f.wasReadDead(now) {
+		f.heard = now.Add(backAfter)
+	}
+}
 
 func (s *side) isLost(now clock.Time) bool {
 	return s.well == 0 || now.Sub(s.well) > unreadAfter || now < s.back

@@ -7,6 +7,7 @@
 package meter
 
 import (
+	"math"
 	"time"
 
 	"wattlease/internal/base/clock"
@@ -95,6 +96,7 @@ func (m *Meter) Next(now clock.Time) (_ api.SetLoad, due bool) {
 	case believed:
 		due = request.LoadW > saved.LoadW || m.isDue(now, m.lasts())
 	}
+	request.Meter.Losses = m.losses(m.cluster.GrossW, m.cluster.FeedW)
 	if due {
 		m.sent = now
 	}
@@ -125,6 +127,14 @@ func (m *Meter) lasts() time.Duration {
 
 // StandsBy reports whether another reader has lately set the load.
 func (m *Meter) StandsBy(now clock.Time) bool { return m.isAnothers(now, m.lasts()) }
+
+// losses tells the roots which limits a load and its fallback have the overhead of. They add that of any raise.
+func (m *Meter) losses(limit, fallbacksLimit int64) api.Losses {
+	if m.Overhead == 0 || !m.cluster.TakesLosses {
+		return api.Losses{}
+	}
+	return api.Losses{PPM: int64(math.Ceil(1e6 * m.Overhead)), ForW: limit, FallbackForW: fallbacksLimit}
+}
 
 // withOverhead adds what the nodes lose on the way if they draw all that is left of a limit.
 func (m *Meter) withOverhead(other float64, limit int64) float64 {

@@ -136,7 +136,7 @@ func TestAScrapedFeedIsReadAsOfItsSample(t *testing.T) {
 			}
 		}
 	}
-	if meter.CheckScrapes([]meter.Value{{Scrape: meter.Scrape{Stamp: 1, Every: 15 * time.Second}}}) == nil {
+	if new(meter.Feeds).Check(0, []meter.Value{{Scrape: meter.Scrape{Stamp: 1, Every: 15 * time.Second}}}) == nil {
 		t.Error("a check passes a feed that is scraped too seldom")
 	}
 }

@@ -76,17 +76,31 @@ func NewTable(name string, circuits []*Circuit, cluster *Cluster) *Table {
 // Review takes an answer of the roots' that has the circuits' draws, and works out the meters' lines. It comes before the first Next.
 func (t *Table) Review(now clock.Time, d api.Draw) {
 	t.reviewed = now
+	t.hearDead(now, d)
 	for _, c := range t.Circuits {
 		i, found := slices.BinarySearch(d.Circuits.Names, c.Name)
 		if c.Missing = !found; c.Meter == nil {
 			continue
 		}
 		c.cluster.LoweringMS, c.cluster.SensorMS, c.cluster.MisdatedMS, c.cluster.UnseenW = d.LoweringMS, d.SensorMS, d.MisdatedMS, d.UnseenW
+		c.cluster.TakesLosses = d.TakesLosses
 		if found {
 			c.cluster.hearCircuit(now, d.Circuits, i)
 			c.cluster.FeedW = c.cluster.GrossW + int64(c.Meter.OtherMost)
 		}
 		c.review(now)
+	}
+}
+
+// hearDead takes another reader's word that it has read a feed as dead. A brief loss may fall between this reader's polls.
+func (t *Table) hearDead(now clock.Time, d api.Draw) {
+	if !slices.ContainsFunc(d.Loads, func(l api.LoadTerms) bool { return l.Name == t.Name && l.Revision > t.own }) {
+		return
+	}
+	for _, name := range d.Circuits.Dead {
+		if i, found := slices.BinarySearchFunc(t.Circuits, name, func(c *Circuit, name string) int { return strings.Compare(c.Name, name) }); found && t.Circuits[i].Feeds != nil {
+			t.Circuits[i].Feeds.hearDead(now)
+		}
 	}
 }
 
@@ -96,6 +110,7 @@ func (c *Circuit) review(now clock.Time) {
 	other, believed := m.reserve(now, lastsLong+unreviewedAfter)
 	fallback := m.withOverhead(float64(m.OtherMost), c.cluster.GrossW)
 	line.FallbackW, line.Doubted = int64(fallback), m.Doubt(now) != nil
+	line.Losses = m.losses(c.cluster.GrossW, c.cluster.GrossW)
 	if !believed {
 		c.fallBack()
 		return
@@ -155,6 +170,7 @@ func (t *Table) Next(now clock.Time) (_ api.SetLoad, due bool) {
 			c.fallBack()
 		}
 		c.line.Lost = c.Feeds != nil && c.Feeds.isLost(now)
+		c.line.Dead = c.Feeds != nil && c.Feeds.wasReadDead(now) && t.cluster.TakesLosses
 		if c.line.Lost || c.Meter != nil && !c.believed {
 			troubled++
 		}

@@ -67,7 +67,7 @@ func (h *hall) run(length time.Duration) {
 }
 
 func (h *hall) serve(number int, r *tableReader) {
-	draw := api.Draw{LoweringMS: 6000, ShortestTTLS: 12, Loads: []api.LoadTerms{h.load}, Circuits: &h.draws}
+	draw := api.Draw{LoweringMS: 6000, ShortestTTLS: 12, TakesLosses: true, Loads: []api.LoadTerms{h.load}, Circuits: &h.draws}
 	if time.Duration(h.now)%time.Second == 0 || r.cluster.LoweringMS == 0 {
 		for _, c := range r.Circuits {
 			h.poll(r, c)
@@ -89,7 +89,11 @@ func (h *hall) serve(number int, r *tableReader) {
 	}
 	h.calls, h.changed, h.setter = h.calls+1, h.changed+len(load.Table.Lines), number
 	h.load = api.LoadTerms{Name: load.Name, Revision: h.load.Revision + 1}
+	h.draws.Dead = nil
 	for _, line := range h.lines {
+		if line.Dead {
+			h.draws.Dead = append(h.draws.Dead, line.Circuit)
+		}
 		if line.Doubted || line.Lost {
 			h.load.Troubled++
 		}
@@ -194,6 +198,24 @@ func TestAFeedIsLostAtOnceAndComesBackSlowly(t *testing.T) {
 	h.readers[0].blind["r001"] = false
 	h.wantLost(9*time.Second, "r001", true)
 	h.wantLost(3*time.Second, "r001", false)
+}
+
+func TestAReaderThatMissedABriefLossDoesNotEndItsWait(t *testing.T) {
+	for _, senderDies := range []bool{false, true} {
+		h := newHall(t, 3, 2)
+		h.run(time.Minute)
+		sender := h.readers[h.setter]
+		sender.Circuits[1].Feeds.Read(h.now, h.now, 1, []meter.Value{{Watts: 0}}, nil)
+		h.wantLost(time.Second, "r001", true)
+		sender.dead = senderDies
+		for range 8 {
+			h.wantLost(time.Second, "r001", true)
+		}
+		if !senderDies {
+			h.wantLost(2*time.Second, "r001", false)
+		}
+		h.wantLost(20*time.Second, "r001", false)
+	}
 }
 
 func TestTheReaderThatSeesMoreSendsTheTable(t *testing.T) {

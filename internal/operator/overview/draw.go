@@ -14,6 +14,7 @@ func DescribeDraw(s *state.State, recent []draws.Total, now int64) api.Draw {
 		Seconds: []api.DrawnSecond{}, Loads: []api.LoadTerms{},
 		GrossW: int64(s.Gross()), FeedW: int64(s.Feed), LoweringMS: s.LoweringTime(slowest.Write).Milliseconds(), SettleMS: s.LongestSettle().Milliseconds(),
 		SensorMS: max(slowest.Sample, slowest.Window).Milliseconds(), UnseenW: int64(s.Unseen()), MisdatedMS: draws.Misdated(s), ShortestTTLS: s.ShortestTTL(),
+		TakesLosses: s.Format() >= state.Format7,
 	}
 	for _, second := range recent {
 		if age := now - 1000*second.Number; 0 <= age && age <= 1000*draws.RecentSeconds {
@@ -37,7 +38,13 @@ func FillLoad(in *api.SetLoad, r *state.Request) {
 	r.Name, r.Watts, r.Terms = in.Name, power.Watts(in.LoadW), state.LoadTerms{TTL: in.TTLS, Fallback: (*power.Watts)(in.FallbackW)}
 	if in.Table != nil {
 		r.Table = &state.Table{After: in.Table.After}
-		for _, l := range in.Table.Lines {
+		for i, l := range in.Table.Lines {
+			if note := (state.LineNote{Losses: lossesOf(l.Losses), Dead: l.Dead}); note != (state.LineNote{}) {
+				if r.Table.Notes == nil {
+					r.Table.Notes = make([]state.LineNote, len(in.Table.Lines))
+				}
+				r.Table.Notes[i] = note
+			}
 			r.Table.Lines = append(r.Table.Lines, state.CircuitLoad{
 				Circuit: l.Circuit, Watts: power.Watts(l.LoadW), Fallback: power.Watts(l.FallbackW), Other: power.Watts(l.OtherW),
 				Doubted: l.Doubted, Alone: power.Watts(l.AloneW), Lost: l.Lost,
@@ -47,9 +54,13 @@ func FillLoad(in *api.SetLoad, r *state.Request) {
 	if m := in.Meter; m != nil {
 		r.Meter = state.Metered{
 			ByReader: true, IncludesNodes: m.IncludesNodes, Watts: power.Watts(m.ReadingW), Other: power.Watts(m.OtherW),
-			Peak: power.Watts(m.PeakW), Age: m.AgeMS, Stands: m.StandsMS,
+			Peak: power.Watts(m.PeakW), Age: m.AgeMS, Stands: m.StandsMS, Losses: lossesOf(m.Losses),
 		}
 	}
+}
+
+func lossesOf(l api.Losses) state.Losses {
+	return state.Losses{PPM: l.PPM, For: power.Watts(l.ForW), FallbackFor: power.Watts(l.FallbackForW)}
 }
 
 // ListCircuits is the part of a CircuitDraws that needs the state.
@@ -58,6 +69,13 @@ func ListCircuits(s *state.State) *api.CircuitDraws {
 	d := &api.CircuitDraws{Names: make([]string, n), LimitW: make([]int64, n), FloorsW: make([]int64, n), Seconds: []api.CircuitSecond{}}
 	for i, c := range s.Circuits {
 		d.Names[i], d.LimitW[i], d.FloorsW[i] = c.Name, int64(c.Limit), int64(c.Floors())
+	}
+	for _, l := range s.Schedule.Loads {
+		for i := range l.Notes {
+			if l.Notes[i].Dead && !l.Silent(s.Schedule.Window) {
+				d.Dead = append(d.Dead, l.Table[i].Circuit)
+			}
+		}
 	}
 	return d
 }

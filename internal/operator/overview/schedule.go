@@ -66,7 +66,7 @@ func (s *Summary) DescribeSchedule() api.Schedule {
 		described.Loads = append(described.Loads, api.Load{
 			Name: l.Name, LoadW: int64(takes), BehindMeter: behind, ReadingW: int64(l.Watts), Read: time.Unix(l.Read, 0).UTC(),
 			TTLS: l.TTL, FallbackW: int64(l.Fallback), Silent: l.Silent(sc.Window), Impossible: s.CannotDeliver(l.Watts),
-			Circuits: len(l.Table), Meter: api.Metered{ByReader: l.Meter.ByReader, IncludesNodes: l.Meter.IncludesNodes, ReadingW: int64(l.Meter.Watts), OtherW: int64(l.Meter.Other)},
+			Circuits: len(l.Table), Meter: api.Metered{ByReader: l.Meter.ByReader, IncludesNodes: l.Meter.IncludesNodes, ReadingW: int64(l.Meter.Watts), OtherW: int64(l.Meter.Other), StandsMS: l.Meter.Stands},
 		})
 	}
 	return described

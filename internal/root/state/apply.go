@@ -92,6 +92,7 @@ func (s *State) ApplyOutliving(fault bookkeeping.Fault, index uint64, c Command)
 	case c.Disks != 0:
 		s.judgeDisks(c.Disks)
 	}
+	s.followLosses(c.Request != nil)
 	s.resumeRaises()
 	s.followTie(before.reserved)
 	s.raiseBasesFromLoans()

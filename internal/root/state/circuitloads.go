@@ -26,10 +26,17 @@ type CircuitLoad struct {
 	Lost  bool        // one of them is lost, or cannot be read
 }
 
+// LineNote has what format 7 adds to a CircuitLoad, which is stored as an array.
+type LineNote struct {
+	Losses Losses `cbor:"1,keyasint,omitzero"`
+	Dead   bool   `cbor:"2,keyasint,omitempty"` // a feed was read as dead, and has not been well for long enough. Other readers may have missed that
+}
+
 // Table is a request's change of a load's table.
 type Table struct {
-	Lines []CircuitLoad `cbor:",omitempty"` // by name
-	After uint64        `cbor:",omitempty"` // the load's revision, if Lines are only those that have changed since; else 0
+	Lines []CircuitLoad `cbor:",omitempty"`            // by name
+	After uint64        `cbor:",omitempty"`            // the load's revision, if Lines are only those that have changed since; else 0
+	Notes []LineNote    `cbor:",omitempty" format:"7"` // one for each line, or none
 }
 
 // Derating is what meters take off a circuit's limits.
@@ -123,21 +130,27 @@ func (w tableWalk) next(circuit string) (now, worst Derating) {
 	return now, worst
 }
 
-// after returns a table with the change. It leaves the old one as it is, for those who read that.
-func (t *Table) after(old []CircuitLoad) []CircuitLoad {
+// applyTo changes a load's table. It leaves the old one as it is, for those who read that.
+func (t *Table) applyTo(l *Load) {
 	switch {
 	case t.After == 0:
-		return t.Lines
+		l.Table, l.Notes = t.Lines, t.Notes
+		return
 	case len(t.Lines) == 0:
-		return old
+		return
 	}
-	lines := slices.Clone(old)
-	for _, line := range t.Lines {
-		if i, found := position(lines, line.Circuit); found {
-			lines[i] = line
+	l.Table, l.Notes = slices.Clone(l.Table), slices.Clone(l.Notes)
+	if len(l.Notes) == 0 && len(t.Notes) > 0 {
+		l.Notes = make([]LineNote, len(l.Table))
+	}
+	for changed, line := range t.Lines {
+		i, _ := position(l.Table, line.Circuit) // checkTable has found it
+		if l.Table[i] = line; len(t.Notes) > 0 {
+			l.Notes[i] = t.Notes[changed]
+		} else if len(l.Notes) > 0 {
+			l.Notes[i] = LineNote{}
 		}
 	}
-	return lines
 }
 
 func position(lines []CircuitLoad, circuit string) (int, bool) {
@@ -158,6 +171,8 @@ func checkTable(r *Request, before *Load, ttl int64) *Refusal {
 		return refuse(Invalid, "a table of circuits needs a TTL, and takes nothing off the cap")
 	case len(t.Lines) > MaxCircuits || len(t.Lines) == 0 && t.After == 0:
 		return refuse(Invalid, "a table has from 1 to %d circuits", MaxCircuits)
+	case len(t.Notes) != 0 && len(t.Notes) != len(t.Lines):
+		return refuse(Invalid, "a table needs a note for each line, or for none")
 	}
 	for i, line := range t.Lines {
 		_, known := position(before.Table, line.Circuit)

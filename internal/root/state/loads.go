@@ -51,6 +51,7 @@ type Load struct {
 
 	Meter Metered       `cbor:",omitzero"`  // as its last reading came with it
 	Table []CircuitLoad `cbor:",omitempty"` // by name, and replaced whole; see circuitloads.go
+	Notes []LineNote    `cbor:",omitempty"` // one for each line of that, or none
 }
 
 // sending dates a request. Those that wait out an election are saved in any order, and an
@@ -183,7 +184,7 @@ func (s *State) planLoad(r *Request, l Load) (func(), *Refusal) {
 	return func() {
 		l.Revision = s.Revision
 		if r.Table != nil {
-			l.Table = r.Table.after(l.Table)
+			r.Table.applyTo(&l)
 		}
 		sc.Loads = with(sc.Loads, l)
 		s.awaitReading(l)

@@ -12,11 +12,16 @@ import (
 type Metered struct {
 	ByReader      bool        `cbor:",omitempty"`
 	IncludesNodes bool        `cbor:",omitempty"`
-	Watts         power.Watts `cbor:",omitempty"` // the meter's own reading; 0 if it has none
+	Watts         power.Watts `cbor:",omitempty"` // the meter's own reading, if it has one
 	Other         power.Watts `cbor:",omitempty"` // that less the nodes' draw
 	Peak          power.Watts `cbor:",omitempty"` // the highest of its last few readings
 	Age, Stands   int64       `cbor:",omitempty"` // in milliseconds: since the reading's time ended, and the most that it stands for
+
+	Losses Losses `cbor:",omitzero" format:"7"`
 }
+
+// HasReading is true of a steady meter that reads 0 W too.
+func (m *Metered) HasReading() bool { return m.Watts != 0 || m.Stands != 0 }
 
 // LoweringTime returns how long the draw may take to follow a lower ceiling, given the longest write. A cut may have to wait for another write.
 func (s *State) LoweringTime(write time.Duration) time.Duration {
@@ -55,7 +60,7 @@ func (s *State) logReading(r *Request) {
 
 // WithoutMargin is Most, but leaves out a reader's margin.
 func (l *Load) WithoutMargin(window calendar.Period) power.Watts {
-	if l.Meter.Watts == 0 || l.Silent(window) {
+	if !l.Meter.HasReading() || l.Silent(window) {
 		return l.Most(window)
 	}
 	return min(l.Meter.Other, l.Watts)

@@ -39,6 +39,13 @@ func TestAReadersMarginIsNoPartOfTheDraw(t *testing.T) {
 	}
 }
 
+func TestASteadyMeterMayReadNothing(t *testing.T) {
+	l := Load{Watts: 900, TTL: 30, Due: 100, Meter: Metered{ByReader: true, Stands: 4000}}
+	if drawn := l.WithoutMargin(calendar.Period{Until: 99}); drawn != 0 {
+		t.Errorf("it draws %v", drawn)
+	}
+}
+
 func TestASitesCapLeavesRoomForItsHallsFallbacks(t *testing.T) {
 	sc := Schedule{Loads: []Load{{Name: hallLoadPrefix + "east", Watts: 100, Fallback: 300}, {Name: "script", Watts: 10, Fallback: 50}}, Loaded: 110}
 	if loads := sc.LoadsUnderCap(); loads != 310 {

@@ -64,6 +64,17 @@ func TestSeedsThatSwingBehindAMeter(t *testing.T) {
 	}
 }
 
+func TestSeedsWhoseMetersAreBuiltInOtherWays(t *testing.T) {
+	for _, number := range []uint64{3, 58, 79, 81, 107, 193} { // each broke the feed under the rules of 0.6.0
+		t.Run(fmt.Sprint(number), func(t *testing.T) {
+			t.Parallel()
+			if failure := Run(FirstPlantSeed+number, Trace{}); failure != nil {
+				t.Errorf("go run ./cmd/simulate replay %d: %v", FirstPlantSeed+number, failure)
+			}
+		})
+	}
+}
+
 func TestASitesReaderHearsOfAHallsSlowDevices(t *testing.T) {
 	t.Parallel()
 	text := strings.Replace(fmt.Sprintf(meteredMachine, twoMeteredHalls, ""), "inband", "{write: 5s, settle: 8s, sample: 2s, window: 3s}", 1)

@@ -140,5 +140,5 @@ func (p *polled) judgeFeed(feeds *meter.Feeds) error {
 	if !math.IsNaN(lowest) && !math.IsInf(lowest, 0) {
 		p.Value = &lowest
 	}
-	return cmp.Or(p.err, meter.CheckScrapes(p.values), feeds.Check(p.began, p.values))
+	return cmp.Or(p.err, feeds.Check(p.began, p.values))
 }
