@@ -30,6 +30,7 @@ type enclave struct {
 	tenure         tenure
 	savedHall      *state.Hall // as after the last entry, and safe to read while the state is lent out
 	lendsFrom      power.Watts // likewise, the state's LendsFrom
+	minimumShort   power.Watts // as in HallView
 	sharedHall     *state.Hall // as at the last rebalance that knew the hall's wants, or found its loan run out
 
 	shape      uint64 // counts the changes to which of its lines tell of their wants

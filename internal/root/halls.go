@@ -27,12 +27,15 @@ type HallView struct {
 	Simulated   int         // likewise
 	Untold      int         // likewise
 	Outdated    bool        // its leader runs 0.5.0, which tells of no loads
+
+	MinimumShort power.Watts // by how much its minimum is cut, since those that the halls want pass the site's ceiling
 }
 
 // hallView counts the nodes of a hall that this leader has not heard as the log has them.
 func (e *enclave) hallView() HallView {
-	if e.Hall == nil || e.Hall.Outside() || e.tenure.hall != (HallView{}) {
-		return e.tenure.hall
+	if view := e.tenure.hall; e.Hall == nil || e.Hall.Outside() || view != (HallView{}) {
+		view.MinimumShort = e.minimumShort
+		return view
 	}
 	return HallView{Nodes: int(e.Hall.Census.Nodes)}
 }
@@ -223,6 +226,7 @@ func (r *Root) answerPing(now clock.Time, from netip.AddrPort, m *wire.HallPing)
 		told := wire.CeilingForHall{HallID: m.HallID, SiteCeiling: siteCeiling(&r.state.Machine), SiteWord: wire.SiteWord{Falls: nextFall(&r.state.Machine)}}
 		if e := r.leader.byName[m.Hall]; e != nil && e.Hall.Serial == m.Serial {
 			e.tellOfLoads(now, m, &told)
+			told.Most = max(e.Hall.Floors()+r.state.Headroom()-told.Unfit, 1)
 		}
 		r.out.Send(from, &told)
 	}
@@ -328,7 +332,7 @@ func (o hallsOutbox) Send(to netip.AddrPort, m wire.Message) {
 	e := o.root.leader.byName[offer.Enclave]
 	h := e.savedHall
 	message := wire.HallOffer{HallID: wire.HallID{Hall: offer.Enclave, Serial: h.Serial}, Declared: h.Terms.Declared, Left: h.Terms.Left, Offer: *offer, Date: o.root.dateMillis()}
-	message.Watched, message.Minimum = h.Terms.Watched > 0, h.Minimum
+	message.Watched, message.Minimum = h.Terms.Watched > 0, max(h.Minimum-e.minimumShort, 0)
 	if !h.Outside() { // an operator may remove such a hall at any moment
 		message.Base, message.From = h.Published, e.lendsFrom
 	}

@@ -52,6 +52,7 @@ func (l *leader) rebalance(now clock.Time) {
 	l.followReserves()
 	l.divideCircuits(now)
 	l.cap.gather(now)
+	l.scaleMinimums()
 	allowed := l.rampedHeadroom(now)
 	if l.borrower != nil {
 		l.borrower.followDemand(l.cap.claims, l.ramp.reach)

@@ -96,18 +96,25 @@ func (b *borrower) receiveCeiling(now clock.Time, from netip.AddrPort, m *wire.C
 // newWord returns the site's word if the log lacks it. The log keeps it for the next leader, which may never hear the site.
 func (b *borrower) newWord() *wire.SiteWord {
 	s := b.leader.state
-	if b.word == nil || s.Format() < state.Format6 || s.Tie.Told != nil && *s.Tie.Told == *b.word {
+	if b.word == nil {
 		return nil
 	}
-	return b.word
+	word, saved := *b.word, cmp.Or(s.Tie.Told, &wire.SiteWord{})
+	if moved := max(word.Most-saved.Most, saved.Most-word.Most); moved < word.Most/200 || s.Format() < state.Format7 { // every reading at the site moves it
+		word.Most = saved.Most
+	}
+	if s.Tie.Told != nil && word == *saved {
+		return nil
+	}
+	return new(word)
 }
 
 // followWord tells the loan what the site's last word means for a hall that loses it.
 func (b *borrower) followWord() {
-	const lead = 10 // seconds, as for the hall's own limits
+	const slack = 5 // seconds, for the clocks and the log
 	s := b.leader.state
 	word := cmp.Or(b.word, s.Tie.Told)
 	now, known := b.leader.root.Now()
-	soon := now.Until + lead + int64(s.Tie.Linger.Settle.Seconds())
+	soon := now.Until + slack + int64(s.LoweringTime(s.LongestWrite()).Seconds())
 	b.loan.Expect(word != nil && word.Falls != 0 && (!known || word.Falls <= soon))
 }

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -71,8 +70,7 @@ func (cmd *Restore) noteWhatFollows(s *state.State) {
 // checkNamedCap refuses what `cap set` would, except the backup's own cap if a load had passed that. A backup of format 1 has no feed, so the roots check that.
 func checkNamedCap(named power.Watts, backup *state.State) error {
 	const advice = "leave out --cap, and set the cap once the roots are up"
-	floors := backup.LowestCap() - backup.Schedule.Loaded
-	switch lowest := min(backup.LowestLastingCap(), max(cmp.Or(backup.Cap, backup.FormerCap), floors)); {
+	switch lowest := backup.LowestRestoredCap(); {
 	case named != 0 && named < lowest:
 		return &exitError{exitRefused, fmt.Sprintf("a cap of %v does not fit the backup's floors and loads of %v: %s", named, lowest, advice)}
 	case backup.Feed != 0 && named > backup.Feed:

@@ -202,11 +202,7 @@ func cautionOfOffNodes(s *state.State, r *state.Request) string {
 // lowestWithAllOn returns the lowest limit on a circuit, or on the machine if c is nil, under which every node that is off could
 // be switched on. Other loads count at their fallbacks, as they will then.
 func lowestWithAllOn(s *state.State, c *state.Circuit) power.Watts {
-	_, _, loads := s.Tightest()
-	lowest := s.LowestCap() - s.Schedule.Loaded + loads
-	if c != nil {
-		lowest = s.LowestLimit(c)
-	}
+	lowest := s.Needed(c) + s.RoomUnder(c, state.Worst).Loads
 	for n := range s.OffNodes() {
 		if !s.HasFloor(n.Name) && (c == nil || slices.Contains(slices.Collect(n.Circuit.Outward()), c)) {
 			lowest += max(n.TargetFloor(), n.Dormant)

@@ -166,6 +166,9 @@ func (s *Summary) warnOfHalls(w *warning.List) {
 		case state == api.HallAlone:
 			w.Add(warning.HallCutOff, "hall %s does not hear the site in time, so it gets only its base of %v: check the link", e.Name, e.hall.Base)
 		}
+		if short := e.Hall.MinimumShort; short > 0 && !s.Recovering {
+			w.Add(warning.MinimumsUnmet, "hall %s gets only %v of its minimum of %v, since the halls' minimums and bases pass the ceiling: lower one, or raise the cap", e.Name, max(e.hall.Minimum-short, e.hall.Base).Round(), e.hall.Minimum)
+		}
 		if floors := e.hall.Terms.Needed(); floors > e.hall.Base {
 			w.Add(warning.FloorsOverBase, "the floors of hall %s, %v, pass its base of %v: raise the base with `wattlease hall base`", e.Name, floors, e.hall.Base)
 		}
@@ -225,7 +228,22 @@ func (s *Summary) warnOfSite(w *warning.List, site *api.Site) {
 	}
 	if floors := s.neededFloors(); floors > base && base != 0 && !s.LevelsWithinBase {
 		w.Add(warning.FloorsOverBase, "the floors, %v, pass this hall's base of %v, so no floor can rise: run `wattlease hall base` at the site", floors, base)
+	} else if over := s.loadsOverBase(); over > 0 {
+		w.Add(warning.FloorsOverBase, "this hall's loads pass by %v what its base and the site have room for, with all its nodes at their floors: "+
+			"check the link to the site, raise the site's cap, or lower another hall's base", over.Round())
 	}
+}
+
+// loadsOverBase leaves out what the site is about to make room for.
+func (s *Summary) loadsOverBase() power.Watts {
+	room := s.BaseRoom(state.Now)
+	if told := s.Tie.Told; told != nil && s.view.Loan.Stage != offers.Alone {
+		room.Loads = min(room.Loads, told.Unfit)
+	}
+	if room.Limit == 0 || room.Loads == 0 {
+		return 0
+	}
+	return -room.Beside(s.Floors)
 }
 
 // contacts tells of the halls that have stopped borrowing since the last summary, or begun again. In a hall that is the hall itself.

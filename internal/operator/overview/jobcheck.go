@@ -84,21 +84,21 @@ func (d *Detail) barsFloors(nodes group, growth func(*member) power.Watts) strin
 			}
 		}
 	}
-	switch name, limit, loads := d.Tightest(); {
+	floors := d.neededFloors() + total
+	switch room := d.CapRoom(state.Worst); {
 	case total == 0:
 		return ""
-	case d.neededFloors()+total > limit-loads && name == "":
-		return fmt.Sprintf("the cap of %v", limit)
-	case d.neededFloors()+total > limit-loads:
-		return fmt.Sprintf("limit %s of %v", name, limit)
-	case d.Bound() && d.Tie.Base.Watts != 0 && d.neededFloors()+total > d.Tie.Base.Watts:
+	case room.Beside(floors) < 0 && room.Name == "":
+		return fmt.Sprintf("the cap of %v", room.Limit)
+	case room.Beside(floors) < 0:
+		return fmt.Sprintf("limit %s of %v", room.Name, room.Limit)
+	case d.Bound() && d.Tie.Base.Watts != 0 && d.BaseRoom(state.Worst).Beside(floors) < 0:
 		return fmt.Sprintf("the hall's base of %v", d.Tie.Base.Watts)
 	}
 	for _, b := range d.tree().ordered {
 		if more := inCircuit[b]; more > 0 {
-			_, limit := d.Schedule.TightestOn(b.original.Name, b.own)
-			if _, load := d.Schedule.LoadOn(b.original.Name); b.lowest+more > limit-load {
-				return fmt.Sprintf("a limit of %v on circuit %s", limit, b.original.Name)
+			if room := d.Schedule.CircuitRoom(b.original.Name, b.own, state.Worst); room.Beside(b.lowest+more) < 0 {
+				return fmt.Sprintf("a limit of %v on circuit %s", room.Gross(), b.original.Name)
 			}
 		}
 	}

@@ -32,11 +32,15 @@ func (d *Demand) Sum(claims []Claim, have, most power.Watts) {
 	}
 }
 
-// PutFirst has the first so many watts of the wants met together with jobs' minimums.
+// PutFirst has the first so many watts of the wants met by the first knot. Jobs' minimums move to the other knots
+// of theirs, so every borrower must call it.
 func (d *Demand) PutFirst(watts power.Watts) {
-	first := int64(min(watts-d.Fixed, d.Wants.At(water.TierPeak)))
+	first, was := int64(min(watts-d.Fixed, d.Wants.At(water.TierPeak))), d.Wants
+	for knot := range water.MinimumKnots {
+		d.Wants[knot] = int64(was.At(water.Minimums * water.Level(knot) / (water.MinimumKnots - 1)))
+	}
 	for knot := range d.Wants {
-		d.Wants[knot] = max(d.Wants[knot], first*int64(min(knot+1, water.MinimumKnots))/water.MinimumKnots)
+		d.Wants[knot] = max(d.Wants[knot], first)
 	}
 }
 

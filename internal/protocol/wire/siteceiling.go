@@ -7,7 +7,7 @@ import (
 )
 
 // MaxComing is how many coming limits fit a message.
-const MaxComing = 10
+const MaxComing = 9
 
 // SiteLimit is one period of one of a site's named limits.
 type SiteLimit struct {
@@ -64,6 +64,8 @@ type SiteWord struct {
 	Falls  int64       // the Unix second from which a saved limit lowers the site's ceiling; 0 for never
 	Counts power.Watts // what the site expects to have room for, of the hall's loads at their fallbacks
 	Unfit  power.Watts // the part of those loads for which it has no room even now
+
+	Most power.Watts `cbor:",omitempty" format:"7"` // what the hall's nodes could have if no other hall borrowed; 0 if that is unknown
 }
 
 // Route implements Message.
@@ -82,4 +84,5 @@ func (m *CeilingForHall) fields(c *codec) {
 	c.watts(&m.Unfit)
 	number(c, &m.RoomMade)
 	m.Credit.fields(c)
+	c.watts(&m.Most)
 }

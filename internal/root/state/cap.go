@@ -15,7 +15,7 @@ func (s *State) planCap(r *Request) (func(), *Refusal) {
 	if highest := s.highestCap(); limit > highest {
 		return nil, refuse(Conflict, "this cluster is leaving its site, which reserves only %v for it; wait until it has left", highest)
 	}
-	loads := s.Schedule.LoadsUnderCap()
+	loads := s.CapRoom(Lasting).Loads
 	lowest := max(s.lowestInPlaceOf(s.Cap-s.Schedule.Loaded, s.Ceiling(), s.floors)+loads, 1) // 0 stands for a cap that nobody has named
 	if limit < lowest {
 		return nil, s.underFloors("", limit, lowest-loads, loads)
@@ -121,9 +121,7 @@ func (s *State) planFeed(feed power.Watts) (func(), *Refusal) {
 }
 
 // LowestCap returns the lowest cap or named limit that a request may set.
-func (s *State) LowestCap() power.Watts {
-	return s.lowestBeside(s.Ceiling(), s.floors) + s.Schedule.Loaded
-}
+func (s *State) LowestCap() power.Watts { return s.Needed(nil) + s.CapRoom(Now).Loads }
 
 // Floors returns the sum of all reserved floors.
 func (s *State) Floors() power.Watts { return s.floors.reserved }

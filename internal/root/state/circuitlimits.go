@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"slices"
 
 	"wattlease/internal/base/power"
@@ -26,8 +27,17 @@ func (s *State) planLimit(name string, limit power.Watts) (func(), *Refusal) {
 }
 
 func (s *State) checkLimit(c *Circuit, limit power.Watts) *Refusal {
-	now, most := s.Schedule.LoadOn(c.Name) // as for the cap, the load may go to its fallback at any time
-	return besideLoad(checkLimitAbove(c, limit, s.lowestInPlaceOf(c.Limit-now, c.Ceiling(), c.floors)+most), most)
+	now, most := s.RoomUnder(c, Now).Loads, s.RoomUnder(c, Lasting).Loads // as for the cap, the load may go to its fallback at any time
+	return cmp.Or(besideLoad(checkLimitAbove(c, limit, s.lowestInPlaceOf(c.Limit-now, c.Ceiling(), c.floors)+most), most), s.checkNewNodes(c))
+}
+
+// checkNewNodes holds a circuit that is being made to the rule for a higher floor, if it has more floors than the one of its name had.
+func (s *State) checkNewNodes(c *Circuit) *Refusal {
+	old, room := s.Circuit(c.Name), s.RoomUnder(c, Worst)
+	if grows := old == nil || c.floors.needed > old.floors.needed; grows && room.Beside(s.Needed(c)) < 0 && s.Format() >= Format7 {
+		return room.refuseFloorsIn(c, s.Needed(c))
+	}
+	return nil
 }
 
 func checkLimitAbove(c *Circuit, limit, lowest power.Watts) *Refusal {

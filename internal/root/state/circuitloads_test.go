@@ -68,8 +68,8 @@ func TestFloorsAndLimitsLeaveRoomForACircuitsLoad(t *testing.T) {
 	a.ask(named, UnderFloors)
 	a.ask(Request{Kind: SetLimit, Name: "rack", Watts: 2299}, UnderFloors)
 	a.ask(importOf("rack n[119-138] 2299"), UnderFloors)
-	a.ask(Request{Kind: SetFloor, Nodes: "n[119-138]", Watts: 136}, UnderFloors)
-	a.ask(Request{Kind: SetFloor, Nodes: "n[119-138]", Watts: 135}, "")
+	a.ask(Request{Kind: SetFloor, Nodes: "n[119-138]", Watts: 116}, UnderFloors) // one feed carries only 2,600 W
+	a.ask(Request{Kind: SetFloor, Nodes: "n[119-138]", Watts: 115}, "")
 }
 
 func TestACircuitThatIsAddedLaterGetsItsLine(t *testing.T) {

@@ -13,9 +13,15 @@ import (
 
 // mayBeBroken reports whether what no cut can take from under a limit, and all that its nodes with holds can have, come to more than it allows.
 func (s *State) mayBeBroken(l *NamedLimit) bool {
-	circuit, lowest, b := s.Circuit(l.Circuit), s.LowestCap(), s.capBudget()
+	circuit, b := s.Circuit(l.Circuit), s.capBudget()
 	if circuit != nil {
-		lowest, b = s.LowestLimit(circuit), circuit.budget()
+		b = circuit.budget()
+	}
+	loads := s.RoomUnder(circuit, Worst).Loads
+	if s.Format() < Format7 {
+		if loads = 0; circuit == nil {
+			loads = s.Schedule.Loaded
+		}
 	}
 	var held power.Watts
 	if s.Format() >= Format6 {
@@ -31,7 +37,7 @@ func (s *State) mayBeBroken(l *NamedLimit) bool {
 			}
 		}
 	}
-	return held > 0 && lowest+held > l.Watts
+	return held > 0 && s.Needed(circuit)+held+loads > l.Watts
 }
 
 // startComingWaits gives the ordinary wait to each such change whose limit is now applied in full.

@@ -40,14 +40,14 @@ func (g *growth) add(innermost *Circuit, r rise) {
 
 // checkGrowth refuses a request that makes the floors need more than the ceiling of the machine or of a circuit, now or to come.
 func (s *State) checkGrowth(g growth) *Refusal {
-	name, limit, loads := s.Tightest()
+	room := s.CapRoom(Worst)
 	if s.CapUnnamed() { // no cap that is named later can be above the feed
 		highest := s.Machine
 		highest.Cap = s.Feed
-		name, limit, loads = highest.Tightest()
+		room = highest.CapRoom(Worst)
 	}
-	if need := s.unmetNeed(budget{limit: limit - loads, floorSums: s.floors}, g.total); need != 0 {
-		return s.underFloors(name, limit, need, loads)
+	if need := s.unmetNeed(budget{limit: room.Beside(0), floorSums: s.floors}, g.total); need != 0 {
+		return s.underFloors(room.Name, room.Limit, need, room.Loads)
 	}
 	if refusal := s.checkBaseGrowth(g.total); refusal != nil {
 		return refusal
@@ -67,12 +67,19 @@ func (s *State) checkGrowth(g growth) *Refusal {
 }
 
 func (s *State) checkRiseIn(c *Circuit, r rise) *Refusal {
-	name, limit := s.Schedule.TightestOn(c.Name, c.Limit)
-	load := c.worstDerating.Load
-	if need := s.unmetNeed(budget{limit: limit - load, floorSums: c.floors}, r); need != 0 {
-		return besideLoad(circuitUnderFloors(c.Name, name, limit, need+load), load)
+	room := s.RoomUnder(c, Worst)
+	if need := s.unmetNeed(budget{limit: room.Beside(0), floorSums: c.floors}, r); need != 0 {
+		return room.refuseFloorsIn(c, need)
 	}
 	return nil
+}
+
+// refuseFloorsIn takes a circuit's room, and floors that do not fit it.
+func (r Room) refuseFloorsIn(c *Circuit, floors power.Watts) *Refusal {
+	if r.Gross() < r.Limit {
+		return besideLoad(refuse(UnderFloors, "circuit %s would need %v for its floors, and either of its feeds carries only %v alone", c.Name, floors+r.Loads, r.Alone), r.Loads)
+	}
+	return besideLoad(circuitUnderFloors(c.Name, r.Name, r.Limit, floors+r.Loads), r.Loads)
 }
 
 // unmetNeed returns the lowest limit that would allow a rise, or 0 if b's does. A request

@@ -195,7 +195,13 @@ func (s *Shortage) Limit() string {
 
 // UnfitMinimums returns the first limit that the jobs' minimums do not fit, or nil. The given jobs count in
 // the place of the running ones of their names. It costs a step for each job, and for each node of those that have a minimum.
-func (s *State) UnfitMinimums(instead ...*Job) *Shortage { return s.UnfitBeside(nil, 0, 0, instead...) }
+func (s *State) UnfitMinimums(instead ...*Job) *Shortage {
+	var withheld power.Watts
+	if t := s.Tie; s.Bound() && !t.Parted && t.Told != nil && t.Told.Most != 0 {
+		withheld = max(s.Ceiling()-t.Told.Most, 0)
+	}
+	return s.UnfitBeside(nil, 0, withheld, instead...)
+}
 
 // UnfitBeside is UnfitMinimums while some silent nodes hold so many watts above their floors, each about as many,
 // and while a site withholds some of the headroom.

@@ -22,6 +22,10 @@ func (s *State) planLeave(r *Request) (func(), *Refusal) {
 }
 
 func (s *State) checkLeaving(r *Request) *Refusal {
+	lowest := s.LowestCap()
+	if s.Format() >= Format7 {
+		lowest = s.Needed(nil) + s.CapRoom(Worst).Loads
+	}
 	switch {
 	case s.Tie.Leaving || r.Force:
 	case s.Bound() && s.Tie.Base.Watts == 0:
@@ -29,8 +33,8 @@ func (s *State) checkLeaving(r *Request) *Refusal {
 	case s.Format() < Format5:
 	case s.CapUnnamed():
 		return refuse(Conflict, "the recovery has named no cap that leaving could lower; run `wattlease confirm` or `wattlease cap set` first")
-	case s.partingCap() < min(s.LowestCap(), s.Cap):
-		return refuse(UnderFloors, "leaving lowers the cap to %v, and the floors and loads need %v; remove a load, or raise the base with `wattlease hall base` at the site", s.partingCap(), s.LowestCap())
+	case s.partingCap() < min(lowest, s.Cap):
+		return refuse(UnderFloors, "leaving lowers the cap to %v, and the floors and loads need %v; remove a load, or raise the base with `wattlease hall base` at the site", s.partingCap(), lowest)
 	}
 	return nil
 }

@@ -185,13 +185,14 @@ func (s *State) checkRoomForLimit(l *NamedLimit) *Refusal {
 }
 
 func (s *State) checkFloorsFit(l *NamedLimit) *Refusal {
-	switch c := s.Circuit(l.Circuit); {
+	c := s.Circuit(l.Circuit)
+	switch floors, loads := s.Needed(c), s.RoomUnder(c, Now).Loads; {
 	case c != nil:
-		return besideLoad(checkLimitAbove(c, l.Watts, s.LowestLimit(c)+c.derating.Load), c.derating.Load)
+		return besideLoad(checkLimitAbove(c, l.Watts, floors+loads), loads)
 	case l.Circuit != "":
 		return noSuchCircuit(l.Circuit)
-	case l.Watts < s.LowestCap():
-		return s.underFloors(l.Name, l.Watts, s.LowestCap()-s.Schedule.Loaded, s.Schedule.Loaded)
+	case l.Watts < floors+loads:
+		return s.underFloors(l.Name, l.Watts, floors, loads)
 	}
 	return nil
 }

@@ -80,13 +80,26 @@ func (s *State) recover(g *Genesis, index uint64) error {
 	return nil
 }
 
-// loadsInRecovery returns what a recovery's cap must leave for the loads. A reading may have passed the last cap,
-// and says nothing of today, so that cap can always be named again. Nothing is leased until the loads are confirmed.
+// loadsInRecovery returns what a recovery's cap must leave for the loads, by the rules of the log's format.
 func (s *State) loadsInRecovery() power.Watts {
-	if last := cmp.Or(s.Cap, s.FormerCap); s.Format() >= Format6 {
-		return min(s.Schedule.Loaded, max(last-s.floors.lasting(), 0))
+	switch {
+	case s.Format() >= Format7:
+		return s.loadsWithinLastCap(Lasting)
+	case s.Format() >= Format6:
+		return s.loadsWithinLastCap(Now)
 	}
 	return s.Schedule.Loaded
+}
+
+// loadsWithinLastCap leaves out what had passed the last cap. A reading says nothing of today, so that cap can always
+// be named again. Nothing is leased until the loads are confirmed.
+func (s *State) loadsWithinLastCap(when Outlook) power.Watts {
+	return min(s.CapRoom(when).Loads, max(cmp.Or(s.Cap, s.FormerCap)-s.floors.lasting(), 0))
+}
+
+// LowestRestoredCap returns the lowest cap that a recovery from this state may name.
+func (s *State) LowestRestoredCap() power.Watts {
+	return s.floors.lasting() + s.loadsWithinLastCap(Lasting)
 }
 
 // distrustMachines ends all leases, and counts each machine at its highest setting, or at widest if that is more.

@@ -1,9 +1,6 @@
 package state
 
-import (
-	"wattlease/internal/base/datasheet"
-	"wattlease/internal/base/power"
-)
+import "wattlease/internal/base/datasheet"
 
 // MayGoUncapped reports whether a machine that only watches is on record as such, and every limit above it has room for all that
 // it can draw. One that is meant to be watched needs no room, since no limit over it is called enforced.
@@ -23,14 +20,14 @@ func (s *State) MayGoUncapped(name string, h datasheet.Hardware) bool {
 // hasRoomForOverdraws looks at the cap, a circuit and those around it, with the limits that are saved for later.
 // A hall cannot tell whether its site has room, so its base must.
 func (s *State) hasRoomForOverdraws(innermost *Circuit) bool {
-	fits := func(b budget, coming power.Watts) bool {
-		return !s.crowdedOut(b) && s.mayDraw(b).AfterCuts <= min(b.limit, coming)
+	fits := func(b budget, worst Room) bool {
+		return !s.crowdedOut(b) && worst.Beside(s.mayDraw(b).AfterCuts) >= 0
 	}
 	for c := range innermost.Outward() {
-		if _, coming := s.Schedule.TightestOn(c.Name, c.Limit); !fits(c.budget(), coming) {
+		if !fits(c.budget(), s.Schedule.CircuitRoom(c.Name, c.Limit, Worst)) {
 			return false
 		}
 	}
-	_, coming, loads := s.Tightest()
-	return !s.frozen() && s.floorsFitBase() && fits(s.promisedBudget(), coming-loads)
+	baseFits := !s.Bound() || s.floorsFitBase() && s.BaseRoom(Worst).Beside(s.floors.needed+s.floors.aside) >= 0
+	return !s.frozen() && baseFits && fits(s.promisedBudget(), s.CapRoom(Worst))
 }

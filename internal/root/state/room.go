@@ -15,7 +15,7 @@ type Outlook uint8
 // The outlooks, from the mildest to the darkest.
 const (
 	Now     Outlook = iota // the limits and the readings that apply now
-	Lasting                // those limits, once every meter that a reader or a hall serves has failed
+	Lasting                // those limits, once every meter that a reader or a hall serves has failed, and a feed with it
 	Worst                  // the lowest limit that is saved, with every load at its fallback and a feed lost
 )
 
@@ -48,9 +48,44 @@ func (m *Machine) CapRoom(when Outlook) Room {
 		r.Name, r.Limit = sc.TightestOn("", m.Cap)
 	}
 	if when != Now {
-		r.Loads = sc.allTake(when)
+		r.Loads = max(r.Loads, sc.allTake(when))
 	}
 	return r
+}
+
+// CircuitRoom returns the room under a circuit with that limit of its own. It goes by the name, so it suits a circuit that is being made.
+func (sc *Schedule) CircuitRoom(circuit string, own power.Watts, when Outlook) Room {
+	var meters Derating
+	for line, silent := range sc.LinesOn(circuit) {
+		meters = meters.with(line, silent || when != Now)
+	}
+	r := Room{Limit: own, Loads: meters.Load, Alone: meters.Alone}
+	if when == Worst {
+		r.Name, r.Limit = sc.TightestOn(circuit, own)
+	} else if name, lowest := sc.LowestOn(circuit); lowest != 0 && lowest < own {
+		r.Name, r.Limit = name, lowest
+	}
+	return r
+}
+
+// RoomUnder returns the room under a circuit, or under the cap if c is nil.
+func (s *State) RoomUnder(c *Circuit, when Outlook) Room {
+	if c == nil {
+		return s.CapRoom(when)
+	}
+	r := s.Schedule.CircuitRoom(c.Name, c.Limit, when)
+	if s.Format() < Format7 { // no admission knew of a circuit's feeds
+		r.Alone = 0
+	}
+	return r
+}
+
+// Needed returns the lowest limit that the floors under a circuit allow, or those of the machine if c is nil, before any load.
+func (s *State) Needed(c *Circuit) power.Watts {
+	if c == nil {
+		return s.lowestBeside(s.Ceiling(), s.floors)
+	}
+	return s.LowestLimit(c)
 }
 
 // BaseRoom returns the room under a hall's base. At the worst, it counts on the credit that the site expects to have room for.

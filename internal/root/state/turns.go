@@ -86,7 +86,7 @@ func (s *State) reserveFloors() {
 // turnsWithRoom returns the first turns, as far as the machine has room for them.
 func (s *State) turnsWithRoom() []*turn {
 	machine := s.capBudget()
-	if _, limit, loads := s.Tightest(); s.awaitsLowerFloors(s.floors, limit-loads) {
+	if s.awaitsLowerFloors(s.floors, s.CapRoom(Worst).Beside(0)) {
 		return nil
 	}
 	var later power.Watts
@@ -112,7 +112,11 @@ func (s *State) circuitsHaveRoom(n *Node, later map[*Circuit]power.Watts) bool {
 		if !s.hasRoom(c.budget(), c.Ceiling(), later[c]) {
 			return false
 		}
-		if _, limit := s.Schedule.TightestOn(c.Name, c.Limit); s.awaitsLowerFloors(c.floors, limit) {
+		room := s.RoomUnder(c, Worst)
+		if s.Format() < Format7 {
+			room.Loads = 0
+		}
+		if s.awaitsLowerFloors(c.floors, room.Beside(0)) {
 			return false
 		}
 	}

@@ -136,5 +136,8 @@ func (c *checker) checkLastingFloorsFit(l *watchedLimit, byRequest bool) {
 	if tightened && l.limit != 0 && asked+found > l.limit {
 		c.fail("cap_change", "a change was saved after which floors of %d W will stay above %s, %d W", asked+found, l, l.limit)
 	}
+	if byRequest && asked > l.asked {
+		c.checkRoomAtWorst(l, asked)
+	}
 	l.asked = asked
 }

@@ -15,6 +15,7 @@ import (
 type watchedSchedule struct {
 	limits  []timedLimit
 	loads   map[string][]reading // oldest first
+	tables  []watchedTable       // of the circuits' loads, oldest first
 	inDoubt bool                 // no operator has confirmed it since a recovery
 	resumes clock.Time           // when the leases from before the last recovery have run out
 	looking bool                 // keepLooking has begun
@@ -57,16 +58,22 @@ func (c *checker) followSchedule(r *state.Request) {
 	case state.RemoveLimit:
 		w.limits = slices.DeleteFunc(w.limits, func(l timedLimit) bool { return l.name == r.Name })
 	case state.SetLoad:
+		if r.Table != nil {
+			w.tables = append(w.tables, watchedTable{r.Table.Lines, c.now})
+			break
+		}
 		due := c.now.Add(time.Duration(*r.Terms.TTL) * time.Second)
 		past := slices.DeleteFunc(w.loads[r.Name], func(earlier reading) bool { return earlier.saved > c.now })
 		w.loads[r.Name] = append(past, reading{r.Watts, c.now}, reading{*r.Terms.Fallback, due.Add(-loweringLimit - c.settle)})
 	case state.RemoveLoad:
-		delete(w.loads, r.Name)
+		if delete(w.loads, r.Name); r.Name == circuitsLoad {
+			w.tables = nil
+		}
 	case state.ConfirmLimits:
 		w.inDoubt = false
 	default:
 	}
-	if len(w.limits)+len(w.loads) > 0 && !w.looking {
+	if len(w.limits)+len(w.loads)+len(w.tables) > 0 && !w.looking {
 		w.looking = true
 		c.keepLooking()
 	}
@@ -104,7 +111,7 @@ func (c *checker) keepLooking() {
 
 // restoreSchedule forgets all that a recovery may have lost. The machine must then wait for an operator.
 func (c *checker) restoreSchedule() {
-	c.schedule.limits, c.schedule.inDoubt = nil, true
+	c.schedule.limits, c.schedule.tables, c.schedule.inDoubt = nil, nil, true
 	c.schedule.resumes = c.now.Add(loweringLimit + c.settle)
 	clear(c.schedule.loads)
 	c.met = metCeiling{}
@@ -134,12 +141,13 @@ func (c *checker) ceiling(grace time.Duration) power.Watts {
 
 // checkCeiling lets floors pass the ceiling, as a load may leave no room for them. A ramp ends where it meets the cap.
 func (c *checker) checkCeiling() {
-	if len(c.schedule.limits)+len(c.schedule.loads) == 0 || c.now < c.schedule.resumes {
+	if len(c.schedule.limits)+len(c.schedule.loads)+len(c.schedule.tables) == 0 || c.now < c.schedule.resumes {
 		return
 	}
 	sums, now := c.theCap(), c.wallTime()
 	c.schedule.limits = slices.DeleteFunc(c.schedule.limits, func(l timedLimit) bool { return now.After(l.until) && l.at(now) >= sums.limit })
 	c.checkLimitsOnCircuits()
+	c.checkLoadsOnCircuits()
 	allowed := func(grace time.Duration) power.Watts {
 		return max(c.ceiling(grace), sums.least(c.now.Add(-grace))) + sums.found
 	}

@@ -51,3 +51,31 @@ func TestALowerBaseOfAHallWithBudgetsIsEnforcedOnlyByItsCuts(t *testing.T) {
 		t.Fatal("the base is called enforced")
 	}
 }
+
+func TestAHallsMinimumComesBeforeAJobsMinimumElsewhere(t *testing.T) {
+	s := newSiteScript(t, "ideal", 0)
+	s.save(state.Request{Kind: state.SetMinimum, Name: s.east.name, Watts: 10_000})
+	s.askOf(s.west, state.Request{Kind: state.StartJob, Name: "j", Nodes: "n[1-4]", Ranges: map[string]power.JobRange{"j": {Min: 2700}}})
+	s.wait(loweringLimit)
+	s.reach(10_000, siteCap-10_000)
+}
+
+func TestMinimumsThatPassTheCapAreMetInProportionWithTheirBases(t *testing.T) {
+	s := newSiteScript(t, "ideal", 0)
+	s.enforce(state.Request{Kind: state.SetBase, Name: s.west.name, Watts: hallBase + 2500})
+	s.save(state.Request{Kind: state.SetMinimum, Name: s.east.name, Watts: 11_000})
+	s.save(state.Request{Kind: state.SetMinimum, Name: s.west.name, Watts: 11_000})
+	s.wait(loweringLimit)
+	s.reach(siteCap/2, siteCap/2)
+}
+
+func TestAJobsMinimumIsRefusedIfItsSiteCouldNeverLendThat(t *testing.T) {
+	s := newSiteScript(t, "ideal", 0)
+	s.askOf(s.east, state.Request{Kind: state.StartJob, Name: "j", Nodes: "n[1-4]"})
+	const most = (siteCap - hallBase) / 4
+	for least, fits := range map[power.Watts]bool{most: true, most + 1: false} {
+		if refusal := s.east.log.state.Check(&state.Request{Kind: state.SetJobRange, Name: "j", NewRange: state.RangeChange{Min: &least}}); (refusal == nil) != fits {
+			t.Errorf("a minimum of %v: %v", least, refusal)
+		}
+	}
+}

@@ -97,7 +97,7 @@ func (c *checker) cannotBeTested(n *node) bool {
 	if saved == nil || !saved.OnTrial || saved.Overdraw != 0 {
 		return false
 	}
-	crowded := s.HeldByRecovery() || s.CapUnnamed() || !s.DistrustFits(s.Ceiling()) || s.Bound() && !s.DistrustFits(s.Tie.Base.Watts)
+	crowded := s.HeldByRecovery() || s.CapUnnamed() || !s.DistrustFits(s.Ceiling()) || s.Bound() && !s.DistrustFits(s.BaseRoom(state.Now).Beside(0))
 	for circuit := range saved.Circuit.Outward() {
 		crowded = crowded || s.CircuitEnforcement(circuit).Standing == state.Over
 	}

@@ -14,6 +14,7 @@ func isLoadedSeed(seed uint64) bool { return FirstLoadedSeed <= seed && seed < F
 
 var loadFeatures = []feature{
 	{name: "loads in a site", oneIn: 1, siteEvents: loadsInASite},
+	{name: "loads on circuits", oneIn: 1, events: []act{(*storm).meterCircuits}},
 }
 
 // loadsInASite are the events of loads at both levels, and of what competes with them for the site's feed.
@@ -65,5 +66,21 @@ func (s *siteStorm) removeLoads() {
 		if _, ofHall := l.Hall(); !ofHall {
 			s.ask(state.Request{Kind: state.RemoveLoad, Name: l.Name})
 		}
+	}
+}
+
+// meterCircuits sends a table of the circuits' loads and feeds, and then asks for a floor that may not fit those.
+func (s *storm) meterCircuits(n *node) {
+	var lines []state.CircuitLoad
+	for _, c := range s.log.state.Circuits {
+		most := s.watts(0, max(c.Limit-c.Floors(), 0))
+		alone := pick(s.world, 0, s.watts(c.Floors(), max(c.Limit, c.Floors())))
+		lines = append(lines, state.CircuitLoad{Circuit: c.Name, Watts: s.watts(0, most), Fallback: most, Alone: alone, Lost: alone != 0 && s.chance(0.5)})
+	}
+	if len(lines) > 0 {
+		s.request(state.Request{Kind: state.SetLoad, Name: circuitsLoad, Terms: state.LoadTerms{TTL: new(int64(600))}, Table: &state.Table{Lines: lines}})
+		s.soon(s.span(0, 2*time.Second), func() {
+			s.request(state.Request{Kind: state.SetFloor, Nodes: n.name, Watts: s.watts(n.sheet.Min, n.sheet.Max)})
+		})
 	}
 }
