@@ -38,6 +38,7 @@ func TestNoMachineGoesUncappedIntoTheRoomOfACircuitsLoad(t *testing.T) {
 	for watts, want := range map[power.Watts]bool{2499: false, 2500: true} {
 		a, rack := newWired(t)
 		a.lease(rack, 0, 0)
+		a.lease(a.Circuit("row"), 0, 0)
 		a.hear(machine("n119", 7, 1, 100))
 		a.tell(Update{Overdraws: []Overdraw{{Node: "n119", Draw: 300}}})
 		a.ask(tableAt(0, 0, rackLine), "")

@@ -57,9 +57,7 @@ type watchedHall struct {
 	apart     clock.Time  // when it and the site could last not agree on anything
 	everFound power.Watts // all floors that it has found
 
-	distrusted   clock.Time  // when one of its devices last disobeyed, or was in quarantine
-	recentBase   power.Watts // the highest within the time of a lowering
-	recentBaseAt clock.Time
+	mostKept recentMost // of what no cut at the site could take from it
 }
 
 // onCommit is an observer of entries alone.

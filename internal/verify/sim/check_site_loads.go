@@ -55,6 +55,28 @@ func (loads watchedLoads) sum(counts func(watchedReading) bool) (sum power.Watts
 	return sum
 }
 
+// isChanging reports whether the last reading of some load does not count yet.
+func (loads watchedLoads) isChanging(counts func(watchedReading) bool) bool {
+	for _, readings := range loads {
+		if !counts(readings[len(readings)-1]) {
+			return true
+		}
+	}
+	return false
+}
+
+// recentMost has the values that may yet be the highest of some time, highest first.
+type recentMost []crowding
+
+// follow takes in a value, and returns the highest within that time.
+func (m *recentMost) follow(now clock.Time, memory time.Duration, watts power.Watts) power.Watts {
+	if last := len(*m) - 1; last >= 0 { // it has lasted until now
+		(*m)[last].at = now
+	}
+	*m = append(slices.DeleteFunc(*m, func(c crowding) bool { return c.watts <= watts || now.Sub(c.at) > memory }), crowding{watts, now})
+	return (*m)[0].watts
+}
+
 // followLoads lets a hall's loads count from the moment that its joining is enforced, and until it has left and is given another cap.
 func (h *watchedHall) followLoads(command state.Command, result state.Result) {
 	h.loads.follow(h.world, command, result)
@@ -107,24 +129,20 @@ func (c *siteChecker) checkOverdueLoads(grace time.Duration) {
 		if h.joined != 0 && c.now >= h.joined.Add(grace) {
 			own = h.loads.sum(overdue)
 		}
-		if e.Hall.Floors() >= h.recentBase || c.now >= h.recentBaseAt.Add(grace) {
-			h.recentBase, h.recentBaseAt = e.Hall.Floors(), c.now
-		}
-		base, uncut := h.recentBase, max(h.theCap().least(c.now.Add(-grace)), h.outOfReach())
-		if c.now.Sub(h.offered) > offers.Silence || h.hasStalledDisk() || c.hasStalledDisk() {
+		base, uncut := e.Hall.Floors(), max(h.theCap().least(c.now), h.outOfReach())
+		if e.Hall.Outside() || c.now.Sub(h.offered) > offers.Silence || h.hasStalledDisk() || c.hasStalledDisk() {
 			h.apart = c.now
 		}
-		if slices.ContainsFunc(h.world.nodes, func(n *node) bool { return n.disobeys || n.agent != nil && n.agent.OnTrial() }) {
-			h.distrusted = c.now
-		}
-		switch kept := max(uncut, min(base, h.theCap().settings)); {
+		kept := min(base, h.theCap().settings)
+		switch {
 		case c.now < h.apart.Add(grace): // the site can neither learn of its loads, nor take back the room that it has given them
-			loads, least = loads+min(own, max(e.Hall.Base-uncut, 0)), least+kept
-		case c.now < h.distrusted.Add(grace): // its base is set aside for such devices, and not for its loads
-			loads, least = loads+own, least+kept
+			own = min(own, max(e.Hall.Base-uncut, 0))
+		case h.hasDistrustedDevice(): // its base is set aside for that, and not for its loads
+		case h.loads.isChanging(overdue): // it has yet to hear what credit is due now
 		default:
-			loads, least = loads+own, least+max(uncut, base-own)
+			kept = base - own
 		}
+		loads, least = loads+own, least+h.mostKept.follow(c.now, grace, max(uncut, kept))
 	}
 	if limit := c.cap.inForce(c.now, grace); loads > 0 && c.cap.settings+loads > limit && c.cap.settings > least {
 		c.fail("cap", "the site's settings may sum to %d W beside loads of %d W, with %d W in force; cuts could reach %d W", c.cap.settings, loads, limit, least)
@@ -133,4 +151,8 @@ func (c *siteChecker) checkOverdueLoads(grace time.Duration) {
 
 func (w *world) hasStalledDisk() bool {
 	return slices.ContainsFunc(w.roots, func(r *rootProcess) bool { return r.stalls > 0 })
+}
+
+func (w *world) hasDistrustedDevice() bool {
+	return slices.ContainsFunc(w.nodes, func(n *node) bool { return n.disobeys || n.agent != nil && n.agent.OnTrial() })
 }
