@@ -17,5 +17,6 @@ var redfishRules = []rule{
 	{"a BMC's limit is lifted only once the cluster has room", "node/redfish/writer.go", " || !d.found.landed.Counted", ""},
 	{"a BMC's error is no answer", "node/redfish/driver.go", "if err == nil {\n\t\td.answered", "if !errors.Is(err, bmc.ErrSilent) {\n\t\td.answered"},
 	{"parts that a BMC may not list count in the floor", "node/redfish/scout.go", "found.allowForUnlisted(expected)", ""},
+	{"other slow devices are cut for one that misses its cut", "manager/grants/takeover.go", "l.addMissedCuts(now)", ""},
 	{"a BMC's refused password is tried only twice", "node/redfish/bmc/login.go", "l.kept.Refusals >= maxRefusals, ", ""},
 }

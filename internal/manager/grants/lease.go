@@ -46,6 +46,7 @@ type Lease struct {
 	fence   lease.Fence
 	terms   wire.Member // as the roster lists the node
 	claim   claim
+	cut     slowCut
 	landed  power.Watts   // above its floor, as last reported
 	obeyed  clock.Time    // when a report last showed that to be within its offer, or to have fallen
 	lasts   time.Duration // how long that had left then
@@ -176,6 +177,7 @@ func (n *Lease) Grant(now clock.Time, g *wire.Grant) {
 	if headroom > n.granted {
 		n.raised = now
 	}
+	n.noteCut(now, headroom)
 	n.granted = headroom
 	m := &n.terms
 	*g = wire.Grant{

@@ -27,6 +27,7 @@ func (n *Lease) hearLanded(r *wire.Report) {
 	if r.Landed <= n.Offer() || r.Landed < n.landed {
 		n.obeyed = n.heard
 	}
+	n.hearCut(r)
 	n.landed, n.lasts = r.Landed, r.Until.Sub(r.Clock)
 	n.allowed = slices.DeleteFunc(n.allowed, func(g allowance) bool { return min(g.Until, r.Until) <= r.Clock })
 }

@@ -32,9 +32,15 @@ func TestOnlyAFailedCutOfASlowDeviceCostsTheOthers(t *testing.T) {
 				b.report(place, wire.Report{Landed: 1000, Holding: 1000, Until: clock.Never})
 			}
 			cut, other := b.whole().leases[0], b.whole().leases[1]
+			if c.lands == 4*time.Second { // that write
+				b.confirm(2100)
+				cut.Raise(1100)
+				cut.Grant(b.now, &g)
+			}
 			cut.Lower(400)
 			b.confirm(1400)
 			cut.Grant(b.now, &g)
+			awaits := g.Seq + 1
 			const step = 400 * time.Millisecond
 			for since := step; since <= 8*time.Second; since += step {
 				b.now = b.now.Add(step)
@@ -43,15 +49,15 @@ func TestOnlyAFailedCutOfASlowDeviceCostsTheOthers(t *testing.T) {
 					landed = 400
 				}
 				if since <= c.answersUntil {
-					b.report(0, wire.Report{Landed: landed, Holding: 1000})
+					b.report(0, wire.Report{Landed: landed, Holding: 1000, Awaits: awaits})
 				}
 				b.report(1, wire.Report{Landed: 1000, Holding: 1000, Until: clock.Never})
 				b.confirm(1400)
 				other.Grant(b.now, &g)
-				b.Advance(b.now)
-			}
-			if other.Offer() != c.otherKeeps {
-				t.Errorf("the other node is offered %v, want %v", other.Offer(), c.otherKeeps)
+				// The other's cut must have the time for a write, in the lowering's 5 s.
+				if b.Advance(b.now); since >= 2800*time.Millisecond && other.Offer() != c.otherKeeps {
+					t.Fatalf("after %v the other node is offered %v, want %v", since, other.Offer(), c.otherKeeps)
+				}
 			}
 		})
 	}

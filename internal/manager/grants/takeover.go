@@ -91,6 +91,7 @@ func (t *Tenure) Advance(now clock.Time) (fitted, awaitsRoot bool) {
 		if t.holds && !l.ledger.Fits() || len(l.Stuck) > 0 {
 			l.Stuck = l.ledger.Overdue(now.Add(l.foresight()), l.Stuck)
 			l.spareSlowCuts(now)
+			l.addMissedCuts(now)
 			fitted = l.ledger.FitAround(l.Stuck, l.Offer()) || fitted
 		}
 		k := &l.takeover
