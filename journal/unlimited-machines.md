@@ -28,6 +28,12 @@ A stray gets no grants, so its word that it has been within its setting for a pr
   that long. So the old shape is read until a new one is found, and parts that may be missing from either count in the floor.
 - The driver still claims its remembered setting in a new run. Claiming what it reads would have stopped it from mending a lost limit while no manager answers.
 
+## The simulator's check
+
+`checkUncapped` remembers by itself which machines the roots have heard to be uncapped. While such a one has power, it must count in full, or no limit over it
+may be called enforced. The 600 first seeds from 450 billion passed it on 0.6.0, since none switched such a machine off and on with its agent down. Those from 460 billion do:
+of the first 800, 8 fail the check on 0.6.0, and none after the change.
+
 ## The driver's storms
 
 The real driver and its HTTP client run against a BMC in memory, in the simulated time of `testing/synctest`:

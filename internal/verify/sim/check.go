@@ -94,6 +94,7 @@ func (c *checker) committed(command state.Command, result state.Result) {
 	c.checkLost()
 	c.checkWatched()
 	c.followDevices(command.Update, before != s)
+	c.checkUncapped(command)
 	if s.Cap > c.feed {
 		c.fail("cap_change", "the cap is %d W under a feed of %d W", s.Cap, c.feed)
 	}

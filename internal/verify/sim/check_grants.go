@@ -44,6 +44,8 @@ type watchedNode struct {
 	bootFloor       power.Watts // that it had when it last got power
 	announced       power.Watts // the highest floor that it has told the roots since the last restore
 	everAnnounced   power.Watts // the highest that it has sent at any time
+
+	uncappedAs string // the name under which the roots have heard that it only watches, while it still does
 }
 
 type sentGrant struct {

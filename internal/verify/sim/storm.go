@@ -78,7 +78,9 @@ func Run(seed uint64, trace Trace) (failure *Failure) {
 	s.drawConditions()
 	s.drawStarving(seed)
 	if s.holding && seed >= FirstRealSeed {
-		s.fitGuards()
+		if s.fitGuards(); FirstUncappedSeed <= seed && seed < FirstPartSeed {
+			s.drawUncapped()
+		}
 	} else if !s.genesis.HasHolds() && seed < FirstBandSeed { // or it could not be created, or get its band
 		s.drawUpgrade(seed)
 	}
