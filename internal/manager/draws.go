@@ -1,6 +1,7 @@
 package manager
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -20,15 +21,16 @@ const slowGrace = 800
 type summing struct {
 	second int64 // the next
 	told   int   // the members before this place have told of it
-	noted  int64 // the last second whose jobs have been noted
+	noted  int64 // the last second whose beginning has been noted
 	slow   bool  // some member's sensor reads less often than each second
 }
 
-// jobInSecond says whom a node's draw counts for in one second.
-type jobInSecond struct {
+// nodeInSecond says whom a node's draw counts for in one second, and how high it can have been.
+type nodeInSecond struct {
 	second   uint32
 	runs     bool
 	priority power.Priority
+	highest  power.Watts // setting; 0 if this manager did not have the node when the second began
 }
 
 // tellRoots is called with each heartbeat.
@@ -109,7 +111,7 @@ func (e *enclave) sumSeconds(now clock.Time) {
 	if s.noted != present {
 		s.noted, s.slow = present, false
 		for _, n := range e.members {
-			n.jobIn(present)
+			n.in(present).highest = n.mayDraw()
 			s.slow = s.slow || n.Timing.Sample > time.Second
 		}
 	}
@@ -117,18 +119,33 @@ func (e *enclave) sumSeconds(now clock.Time) {
 		s.told++
 	}
 	if overdue := s.second == present-remembered && (!s.slow || millis%1000 >= slowGrace); overdue || s.told >= len(e.members) && s.second < present {
-		e.tellOfSecond(now, s.second)
+		e.tellOfSecond(s.second)
 		s.second, s.told = s.second+1, 0
 	}
 }
 
-// jobIn returns the job that the node had when it was first asked about a second. A job may have ended by the time that its last second is summed.
-func (n *member) jobIn(second int64) jobInSecond {
-	j := &n.tallies.jobs[uint64(second)%uint64(len(n.tallies.jobs))]
-	if j.second != uint32(second) {
-		*j = jobInSecond{uint32(second), n.Job != 0, n.Priority}
+// in returns the node as it was when it was first asked about a second. By the time that the second is summed, its job may have ended and its lease run out.
+func (n *member) in(second int64) *nodeInSecond {
+	then := &n.tallies.past[uint64(second)%uint64(len(n.tallies.past))]
+	if then.second != uint32(second) {
+		*then = nodeInSecond{second: uint32(second), runs: n.Job != 0, priority: n.Priority}
 	}
-	return *j
+	return then
+}
+
+// mayDraw counts a cut only once it is acknowledged.
+func (n *member) mayDraw() power.Watts {
+	if n.quarantined() {
+		return n.Range.Max
+	}
+	return n.heldSetting() + max(n.formerFloor-n.Floor, 0)
+}
+
+// noteSetting keeps a raise within the present second.
+func (n *member) noteSetting(setting power.Watts) {
+	if then := n.in(n.enclave.summing.noted); then.highest != 0 {
+		then.highest = max(then.highest, setting)
+	}
 }
 
 // keepLastSeconds holds on to the members that a new roster has dismissed, since a node tells no other enclave of the same seconds.
@@ -143,7 +160,7 @@ func (e *enclave) keepLastSeconds() {
 	}
 }
 
-func (e *enclave) tellOfSecond(now clock.Time, second int64) {
+func (e *enclave) tellOfSecond(second int64) {
 	m, parts := e.manager, make([]wire.PartSum, len(e.limits))
 	var byPriority [3]power.Watts
 	for i, l := range e.limits {
@@ -151,8 +168,8 @@ func (e *enclave) tellOfSecond(now clock.Time, second int64) {
 		l.left = slices.DeleteFunc(l.left, func(n *member) bool { return n.tallies.seconds.End <= second })
 		for _, members := range [...][]*member{l.members, l.left} {
 			for _, n := range members {
-				draw := n.addSecond(now, second, &parts[i])
-				if job := n.jobIn(second); l == e.whole() && job.runs && int(job.priority) < len(byPriority) {
+				draw := n.addSecond(second, &parts[i])
+				if job := n.in(second); l == e.whole() && job.runs && int(job.priority) < len(byPriority) {
 					byPriority[job.priority] += draw
 				}
 			}
@@ -160,19 +177,19 @@ func (e *enclave) tellOfSecond(now clock.Time, second int64) {
 	}
 	for _, page := range wire.Pages(parts) {
 		for _, root := range m.config.Roots {
-			m.out.Send(root, &wire.Drawn{Session: m.config.Session, Enclave: e.tenure.Enclave, Second: second, Parts: page, ByPriority: byPriority})
+			m.out.Send(root, &wire.Drawn{Session: m.config.Session, Enclave: e.tenure.Enclave, Fence: e.tenure.Fence.Revision, Second: second, Parts: page, ByPriority: byPriority})
 		}
 	}
 }
 
 // addSecond counts the node in a sum, and returns what was measured. A node that has left without telling of the second tells its next enclave.
-func (n *member) addSecond(now clock.Time, second int64, sum *wire.PartSum) power.Watts {
+func (n *member) addSecond(second int64, sum *wire.PartSum) power.Watts {
 	draw := n.tallies.seconds.In(second)
 	switch {
 	case draw > 0:
 		sum.Measured, sum.Floors = sum.Measured+draw, sum.Floors+n.Floor
 	case !n.tallies.dismissed:
-		sum.Unmeasured, sum.Floors = sum.Unmeasured+n.reading(now).Setting, sum.Floors+n.Floor
+		sum.Unmeasured, sum.Floors = sum.Unmeasured+cmp.Or(n.in(second).highest, n.Range.Max), sum.Floors+n.Floor
 	}
 	return draw
 }

@@ -51,3 +51,27 @@ func TestASecondWaitsForASensorThatReadsEveryOtherOne(t *testing.T) {
 		t.Errorf("the roots were last told %+v", got)
 	}
 }
+
+func TestASilentNodeCountsAtItsSettingInThatSecond(t *testing.T) {
+	const second = 100
+	d := newServingDesk(0)
+	setting := 1200 + d.granted().Headroom
+
+	began := d.now
+	for range 5 * time.Second / tick {
+		d.leaderTime = leaderTime{1000*second + d.now.Sub(began).Milliseconds(), d.now, d.now}
+		d.config.Roots = []netip.AddrPort{somewhere}
+		d.tellRoots(d.now)
+		d.config.Roots = nil // the desk has no links for heartbeats
+		d.wait(tick)
+	}
+	want := map[int64]power.Watts{second - 1: 3100, second: setting, second + 1: setting}
+	for _, told := range d.drawn {
+		if watts, known := want[told.Second]; known && told.Parts[0].Unmeasured == watts {
+			delete(want, told.Second)
+		}
+	}
+	if len(want) > 0 || d.members["n1"].heldSetting() != 1200 {
+		t.Errorf("the roots were not told %v, but %+v", want, d.drawn)
+	}
+}

@@ -163,6 +163,7 @@ func (n *member) grant(now clock.Time) {
 		n.wake() // the raise that was withheld waits for room
 	}
 	n.payForGrant(now, g.Headroom)
+	n.noteSetting(n.Floor + g.Headroom)
 	if g.Headroom != n.sent.headroom {
 		n.written = now
 	}

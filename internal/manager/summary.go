@@ -184,13 +184,7 @@ func (e *enclave) totals(now clock.Time) (t wire.Totals) {
 }
 
 func (n *member) reading(now clock.Time) wire.Reading {
-	r := wire.Reading{Setting: n.Floor + n.lease.Held(), Swing: n.trough.swing.reading(now)}
-	switch reserve := n.enclave.whole().Reserve(); {
-	case n.lease.Unclaimed() && n.FloorPending: // its range may have been wider, and only the root knows its hardware's
-		r.Setting += reserve
-	case n.lease.Unclaimed():
-		r.Setting += min(n.lease.Most(), reserve)
-	}
+	r := wire.Reading{Setting: n.heldSetting(), Swing: n.trough.swing.reading(now)}
 	if n.lease.Run() != 0 {
 		r.Want = min(n.want(), n.Range.Max)
 	}
@@ -205,6 +199,18 @@ func (n *member) reading(now clock.Time) wire.Reading {
 	r.OnTrial, r.Trusted, r.Passed, r.Partly = n.onTrial, !n.onTrial && n.heardLately(now), n.passed, n.partly
 	r.Throttled = wire.Throttled(min(r.Want, cmp.Or(n.JobRange.Max, r.Want))-r.Setting, n.Range.Span())
 	return r
+}
+
+// heldSetting returns the most that the node's lease, or an earlier manager's, lets it have.
+func (n *member) heldSetting() power.Watts {
+	setting := n.Floor + n.lease.Held()
+	switch reserve := n.enclave.whole().Reserve(); {
+	case n.lease.Unclaimed() && n.FloorPending: // its range may have been wider, and only the root knows its hardware's
+		setting += reserve
+	case n.lease.Unclaimed():
+		setting += min(n.lease.Most(), reserve)
+	}
+	return setting
 }
 
 func (e *enclave) sendReadings(now clock.Time) {

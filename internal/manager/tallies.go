@@ -26,8 +26,8 @@ type nodeTallies struct {
 	binder    uint32      // the part that last held it back, or wire.Whole
 	atMaximum *atMaximum  // nil until a maximum has held it
 
-	seconds   wire.Seconds   // the newest that it has told of
-	jobs      [4]jobInSecond // of the last seconds, each at its number's remainder
+	seconds   wire.Seconds    // the newest that it has told of
+	past      [4]nodeInSecond // of the last seconds, each at its number's remainder
 	dismissed bool
 
 	agents   []heardAgent // the newest last; the others can no longer answer for their time

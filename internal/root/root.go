@@ -94,7 +94,7 @@ type Config struct {
 	// Roots returns the cluster's own, by which a site knows its restores. Only a hall needs it.
 	Roots func() wire.RootSums
 
-	// AllRebooted, if set, reports whether this replica had no ticket and found no leader, as after a power cut; see reboots.go.
+	// AllRebooted, if set, reports whether this replica had no ticket and found no other at work, as after a power cut; see reboots.go.
 	AllRebooted func() bool
 
 	// AnyDiskLow, if set, reports whether some root's disk is nearly full.

@@ -50,7 +50,7 @@ func TestNoSlipInTheFileForSignInQuotesItsSecret(t *testing.T) {
 	const secret = "Zk3f8Qw1xTq9LmN27pRa"
 	lines := []string{"issuer: https://login.example.org", "client_id: wattlease", "client_secret: " + secret, "name_claim: sub", "admin: [admins]"}
 	var slips []func(string) string
-	for _, mark := range strings.Split(" |\t|*|&|!|!!|[|{|'|\"|@|%|- |? |\u00a0", "|") {
+	for mark := range strings.SplitSeq(" |\t|*|&|!|!!|[|{|'|\"|@|%|- |? |\u00a0", "|") {
 		slips = append(slips, func(line string) string { return mark + line }, func(line string) string { return strings.Replace(line, ": ", ": "+mark, 1) })
 	}
 	for _, colon := range []string{":", " ", "=", " = ", "\n", ":\n", ": a: "} {

@@ -70,7 +70,7 @@ var (
 		mostBody: tableBody, work: limit.Rate{PerSecond: 250_000, Burst: 1_500_000},
 	}
 	leavers = &access{
-		roles: everyRole, perSecond: 1, burst: 20,
+		roles: everyRole, perSecond: 5, burst: 20,
 		mostBody: smallBody, work: limit.Rate{PerSecond: 200, Burst: 20_000, Together: 25},
 	}
 	admins = &access{

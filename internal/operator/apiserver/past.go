@@ -26,7 +26,7 @@ func (s *server) job(ctx context.Context, in *jobQuery) (*answer[api.JobReport],
 }
 
 func (s *server) findJob(ctx context.Context, id string) (api.JobReport, error) {
-	runs, err := s.runsOf(ctx, id)
+	runs, err := s.runsOf(ctx, id, "")
 	switch {
 	case err != nil:
 		return api.JobReport{}, err
@@ -36,11 +36,12 @@ func (s *server) findJob(ctx context.Context, id string) (api.JobReport, error) 
 	return api.JobReport{}, noSuchJob(id)
 }
 
-func (s *server) runsOf(ctx context.Context, id string) ([]billing.Record, error) {
+// runsOf returns one user's runs, or with "" anybody's.
+func (s *server) runsOf(ctx context.Context, id, user string) ([]billing.Record, error) {
 	if err := s.barrier(ctx); err != nil {
 		return nil, err
 	}
-	runs, err := s.root.JobRuns(ctx, id)
+	runs, err := s.root.JobRuns(ctx, id, user)
 	if err != nil {
 		return nil, unreadable(err)
 	}

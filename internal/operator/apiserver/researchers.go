@@ -8,7 +8,6 @@ import (
 
 	"wattlease/internal/operator/api"
 	"wattlease/internal/operator/overview"
-	"wattlease/internal/root/billing"
 	"wattlease/internal/root/joblog"
 	"wattlease/internal/root/state"
 )
@@ -52,18 +51,21 @@ func (s *server) ownJob(ctx context.Context, user string, in *jobQuery) (*answer
 
 // findOwnJob takes an id, or else the name of a running job. A scheduler may give an id again, so each run has its own user.
 func (s *server) findOwnJob(ctx context.Context, user, word string) (api.JobReport, error) {
-	runs, err := s.ownRunsOf(ctx, user, word)
+	runs, err := s.runsOf(ctx, word, user)
 	if err == nil && len(runs) == 0 {
 		var ids []string
 		err = s.withDetail(ctx, func(d *detail) error {
 			ids = d.IDsOfUser(user, word)
 			return nil
 		})
+		if err == nil && len(ids) == 0 {
+			ids, err = s.endedPartsOf(ctx, user, word)
+		}
 		if len(ids) > 1 {
 			return api.JobReport{}, problemf(api.CodeNotFound, "%d of your jobs go by %q; ask for one by its id: %s", len(ids), word, listIDs(ids))
 		}
 		if len(ids) == 1 {
-			runs, err = s.ownRunsOf(ctx, user, ids[0])
+			runs, err = s.runsOf(ctx, ids[0], user)
 		}
 	}
 	if err != nil {
@@ -75,9 +77,22 @@ func (s *server) findOwnJob(ctx context.Context, user, word string) (api.JobRepo
 	return overview.DescribeJob(runs), nil
 }
 
-func (s *server) ownRunsOf(ctx context.Context, user, id string) ([]billing.Record, error) {
-	runs, err := s.runsOf(ctx, id)
-	return slices.DeleteFunc(runs, func(r billing.Record) bool { return r.Owner.User != user }), err
+// endedPartsOf returns the first few of a user's tasks of an array, or parts of a heterogeneous job.
+func (s *server) endedPartsOf(ctx context.Context, user, id string) (own []string, _ error) {
+	const mostLookedAt = 1000 // all parts have one user, unless the id was given again
+	for _, part := range slices.Concat(s.root.JobIDs(ctx, id+"+", mostLookedAt), s.root.JobIDs(ctx, id+"_", mostLookedAt)) {
+		runs, err := s.root.Jobs().RunsOfUser(part, user)
+		if err != nil {
+			return nil, unreadable(err)
+		}
+		if len(runs) > 0 {
+			own = append(own, part)
+		}
+		if len(own) > mostIDs {
+			break
+		}
+	}
+	return own, nil
 }
 
 func (s *server) ownWhy(ctx context.Context, user string, in *whyQuery) (*answer[api.Why], error) {

@@ -94,6 +94,30 @@ func TestACursorAndAPreviewTellAResearcherNothingOfOthers(t *testing.T) {
 	})
 }
 
+func TestAResearcherFindsItsEndedArrayAndItsJobUnderAReusedID(t *testing.T) {
+	withProvider(t, func(t *testing.T, r rig, _ *provider) {
+		r.StartNodes()
+		run := func(user, id string) {
+			r.startJob(user, id, "train", "n001", api.JobRange{})
+			time.Sleep(time.Second)
+			r.endJobs(id)
+		}
+		for _, id := range []string{"7", "8_1", "8_2"} {
+			run("ana", id)
+		}
+		for range 25 {
+			run("bob", "7")
+		}
+		run("bob", "8_3")
+		time.Sleep(10 * time.Second)
+		token := r.Token("ana", api.RoleResearcher)
+		r.want(1, token, "/v1/job?id=7", "", http.StatusOK, "ana-project")
+		if answer := r.want(1, token, "/v1/job?id=8", "", http.StatusNotFound, "8_1, 8_2"); strings.Contains(answer, "8_3") {
+			t.Errorf("got %s", answer)
+		}
+	})
+}
+
 func TestAResearchersDenialsAreLogged(t *testing.T) {
 	withProvider(t, func(t *testing.T, r rig, _ *provider) {
 		for i, path := range []string{"/v1/runs?user=bob", "/v1/usage?by=account", "/v1/why?subject=n001&kind=node", "/metrics"} {

@@ -19,8 +19,8 @@ func hideTokens(v reflect.Value) {
 			hideTokens(v.Index(i))
 		}
 	case reflect.Struct:
-		for i := range v.NumField() {
-			if field := v.Field(i); field.CanSet() {
+		for _, field := range v.Fields() {
+			if field.CanSet() {
 				hideTokens(field)
 			}
 		}

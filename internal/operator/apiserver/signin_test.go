@@ -258,7 +258,8 @@ func TestOneAddressHasOneShareOfSignInsThroughAllRoots(t *testing.T) {
 		startFrom := func(caller string) int {
 			request := must(http.NewRequestWithContext(t.Context(), http.MethodPost, "https://"+r.Config.Roots[follower-1]+"/v1/sign-in/start", nil))
 			request.Header.Set("Wattlease-Sign-In-Caller", caller)
-			answer := must(transport.RoundTrip(request))
+			answer, err := transport.RoundTrip(request)
+			must(0, err)
 			must(0, answer.Body.Close())
 			return answer.StatusCode
 		}

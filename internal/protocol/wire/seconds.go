@@ -29,7 +29,7 @@ func (s *Seconds) fields(c *codec) {
 // Sum is the mean draw of some nodes in one second.
 type Sum struct {
 	Measured   power.Watts
-	Unmeasured power.Watts // the settings of those that have not told of it
+	Unmeasured power.Watts // the highest settings of those that have not told of it
 }
 
 // Add takes in other nodes.
@@ -50,6 +50,8 @@ type Drawn struct {
 	Parts   []PartSum
 
 	ByPriority [3]power.Watts // what was measured on the nodes of jobs, in the whole enclave
+
+	Fence uint64 // the revision of its tenure, since an enclave's name can be used again; 0 from a hall, or a manager of 0.6.0
 }
 
 // PartSum is the Sum of a part, or of the Whole.
@@ -78,7 +80,8 @@ func (m *Drawn) fields(c *codec) {
 	for i := range m.ByPriority {
 		c.watts(&m.ByPriority[i])
 	}
-	c.flags(new(true)) // or a root of 0.5.0 ignores those
+	c.flags(new(true)) // unused
+	number(c, &m.Fence)
 }
 
 func (p *PartSum) fields(c *codec) {

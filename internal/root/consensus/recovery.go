@@ -27,7 +27,8 @@ type recovery struct {
 	trustAt   Position   // no earlier than any entry that was committed when the run began
 	soundness Soundness  // of the disk, once it holds all that is in memory
 	creators  replicaSet // see Founded
-	compared  bool       // it was admitted by a comparison of logs that were there already
+
+	allRebooted bool
 }
 
 // suffrage is the part that a run may take in elections. It only rises, until the run starts over or enters another lineage.

@@ -453,6 +453,26 @@ func TestAnOperatorCanGiveUpAReplicaThatRunsWithAnotherClustersDisk(t *testing.T
 	w.progress(3 * time.Second)
 }
 
+func TestOnlyAPowerCutCountsAsARebootOfAll(t *testing.T) {
+	eachSize(t, func(w *world) {
+		for _, h := range w.hosts {
+			w.settle()
+			if h.run.AllRebooted() {
+				w.failf("a creation counts")
+			}
+			h.restart()
+			if w.settle(); h.run.AllRebooted() {
+				w.failf("the reboot of one counts")
+			}
+		}
+		w.bootAfterPowerCut(w.hosts...)
+		w.settle()
+		if leader, _ := w.roles(); !leader.run.AllRebooted() {
+			w.failf("the first leader after a power cut does not know of it")
+		}
+	})
+}
+
 func TestDiskOfAnotherClusterIsIgnored(t *testing.T) {
 	other := newCluster(t, 99, 3)
 	eachSize(t, func(w *world) {

@@ -17,7 +17,7 @@ func TestASecondWithAnImpossibleLoadIsUnmeasuredAndStillShowsAnExcess(t *testing
 		}
 		terms.At = 1000 * second
 		r.Note(terms)
-		r.Add(Second{second, terms.At, map[string]wire.Sum{"": {Measured: draw}}}, func(int64) []Limit { return []Limit{{Name: "dr", Watts: 100, Until: 4000}} })
+		r.Add(Second{Number: second, From: terms.At, Sums: map[string]wire.Sum{"": {Measured: draw}}}, func(int64) []Limit { return []Limit{{Name: "dr", Watts: 100, Until: 4000}} })
 		log.Apply(r.Take(), func() {})
 	}
 	if tally := log.Tallies[0]; tally.Span != (Span{Millis: 2000, Joules: 180, Peak: 90}) || tally.Over != 1000 {

@@ -28,6 +28,8 @@ type Second struct {
 	Number int64
 	From   int64
 	Sums   map[string]wire.Sum // of each circuit, and under "" the machine's
+
+	Unbounded bool // some enclave has not told of it, and this root does not know what that held then
 }
 
 // Terms are what the draw was held against at one moment.
@@ -199,10 +201,13 @@ func (s *sample) tally(l *Limit) Tally {
 	t.Span = spanOf(sum, until-from)
 	unread := s.loadsOn(l.Circuit).Unmeasured // A fallback is not measured, but the limit must leave room for it.
 	sum.Add(wire.Sum{Measured: unread, Unmeasured: -unread})
+	isExplained := func(draw power.Watts) bool { return float64(draw) <= float64(l.Watts)*(1+Tolerance(s.Doubt)) }
+	most := sum.Measured + sum.Unmeasured
 	switch t.Span.Peak = sum.Measured; {
-	case min(sum.Measured, bound) > l.Watts || float64(sum.Measured) > float64(l.Watts)*(1+Tolerance(s.Doubt)):
+	case min(sum.Measured, bound) > l.Watts || !isExplained(sum.Measured):
 		t.Over = until - from
-	case sum.Measured+sum.Unmeasured <= l.Watts || 0 < bound && bound <= l.Watts:
+	case s.Unbounded:
+	case most <= l.Watts || 0 < bound && bound <= l.Watts && isExplained(most): // those settings may not have landed, so they excuse no more
 		t.Met, t.PeakSinceMet = from, sum.Measured
 	}
 	if s.lacksLoad(l.Circuit) { // The rest of the draw can still show that the limit was passed.

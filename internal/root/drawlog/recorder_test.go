@@ -17,7 +17,7 @@ func record(loads power.Watts, draws ...Draw) (log Log) {
 		second := 59 + int64(i)
 		log.NoteCeiling(1000*second, 1000*second+999, 200-power.Watts(i))
 		r.Note(Terms{At: 1000 * second, Loads: loads, Doubt: 0.02, Bounds: map[string]power.Watts{"": d.Bound + loads}})
-		r.Add(Second{second, 1000 * second, map[string]wire.Sum{"": {Measured: d.Measured, Unmeasured: d.Unmeasured}}}, func(int64) []Limit {
+		r.Add(Second{Number: second, From: 1000 * second, Sums: map[string]wire.Sum{"": {Measured: d.Measured, Unmeasured: d.Unmeasured}}}, func(int64) []Limit {
 			return []Limit{{Name: "dr", Watts: 100, From: 61_000, Until: 65_000}}
 		})
 		if e := r.Take(); e != nil {
@@ -38,6 +38,13 @@ func TestATallyTellsADrawOverTheLimitFromNoiseAndFromSilence(t *testing.T) {
 	steps := NewSteps(Minute, 2*Minute)
 	if steps.Add(&log.Open); steps.Spans[0] != (Span{Millis: 5500, Joules: 702, Peak: 150, LowestCeiling: 194, HighestCeiling: 199}) {
 		t.Errorf("the second minute is %+v", steps.Spans[0])
+	}
+}
+
+func TestCutsThatSilentNodesHaveNotHeardMeetNoLimit(t *testing.T) {
+	d := Draw{Measured: 30, Unmeasured: 100, Bound: 100}
+	if tally := record(0, d, d, d).Tallies[0]; tally.Met != 0 || tally.Over != 0 {
+		t.Errorf("the tally is %+v", tally)
 	}
 }
 
@@ -87,7 +94,7 @@ func tallies(termsAt func(second int64) Terms, limits ...Limit) []Tally {
 		terms := termsAt(second + 1)
 		terms.At = 1000 * (second + 1)
 		r.Note(terms)
-		r.Add(Second{second, 1000 * second, map[string]wire.Sum{"": {Measured: 150 - terms.Loads}}}, func(date int64) []Limit {
+		r.Add(Second{Number: second, From: 1000 * second, Sums: map[string]wire.Sum{"": {Measured: 150 - terms.Loads}}}, func(date int64) []Limit {
 			return slices.DeleteFunc(slices.Clone(limits), func(l Limit) bool { return l.Until <= date })
 		})
 	}

@@ -1,7 +1,9 @@
 package draws
 
 import (
+	"cmp"
 	"maps"
+	"slices"
 
 	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/wire"
@@ -14,12 +16,30 @@ const KeptSeconds = 10
 
 // sums are what the managers, or a site's halls, have told of one second.
 type sums struct {
-	parts      map[partKey]wire.PartSum
-	byPriority map[string][3]power.Watts // of each enclave
+	told       map[teller]wire.PartSum
+	byPriority map[teller][3]power.Watts // of each enclave
 
-	// These are of the second's own time, if this root led then.
-	floors   map[string]power.Watts // of each circuit, and under "" the machine's
-	circuits map[partKey]string
+	// These are of the second's own time, if this root led then. It is added up some seconds later, when they may all have changed.
+	floors   map[string]power.Watts      // of each circuit, and under "" the machine's
+	enclaves map[string][]*state.Enclave // all that have had each name, the oldest first
+	lines    map[part]line
+}
+
+// teller is a part as a message names it. An enclave's name can be used again, and its parts are then numbered anew.
+type teller struct {
+	partKey
+	fence uint64
+}
+
+// part is one of a particular enclave, which is nil if this root has not seen it.
+type part struct {
+	partKey
+	of *state.Enclave
+}
+
+type line struct {
+	circuit string      // "" for a whole enclave
+	held    power.Watts // the more of what it held at the second's beginning and at its end
 }
 
 func (d *Draws) at(second int64) *sums {
@@ -28,7 +48,9 @@ func (d *Draws) at(second int64) *sums {
 			d.seconds = map[int64]*sums{}
 		}
 		maps.DeleteFunc(d.seconds, func(other int64, _ *sums) bool { return max(second-other, other-second) > KeptSeconds })
-		d.seconds[second] = &sums{parts: map[partKey]wire.PartSum{}, byPriority: map[string][3]power.Watts{}, circuits: map[partKey]string{}}
+		d.seconds[second] = &sums{
+			told: map[teller]wire.PartSum{}, byPriority: map[teller][3]power.Watts{}, enclaves: map[string][]*state.Enclave{}, lines: map[part]line{},
+		}
 	}
 	return d.seconds[second]
 }
@@ -36,23 +58,26 @@ func (d *Draws) at(second int64) *sums {
 func (d *Draws) hearSecond(m *wire.Drawn) {
 	heard := d.at(m.Second)
 	for _, sum := range m.Parts {
-		key := partKey{m.Enclave, sum.Part}
-		if sum.Measured < heard.parts[key].Measured { // around a takeover two managers tell of it
+		key := teller{partKey{m.Enclave, sum.Part}, m.Fence}
+		if sum.Measured < heard.told[key].Measured {
 			continue
 		}
-		if heard.parts[key] = sum; sum.Part == wire.Whole {
-			heard.byPriority[m.Enclave] = m.ByPriority
+		if heard.told[key] = sum; sum.Part == wire.Whole {
+			heard.byPriority[key] = m.ByPriority
 		}
 	}
 }
 
-// Begin notes the floors and the circuits of the present second, which may change before it is added up.
+// Begin notes the floors, the circuits and the leases of the present second.
 func (d *Draws) Begin(s *state.State, second int64) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if heard := d.at(second); heard.floors == nil {
 		heard.floors = floorsOf(s)
-		heard.noteCircuits(s)
+		heard.noteLines(s, true)
+		if last := d.seconds[second-1]; last != nil && last.floors != nil {
+			last.noteLines(s, true)
+		}
 	}
 }
 
@@ -70,31 +95,67 @@ func floorsOf(s *state.State) map[string]power.Watts {
 	return floors
 }
 
-func (h *sums) noteCircuits(s *state.State) {
-	for _, c := range s.Circuits {
-		for _, p := range c.Parts {
-			h.circuits[partKey{p.Enclave.Name, p.ID}] = c.Name
+// noteLines adds the enclaves and parts that are new, and withHeld what each holds now.
+func (h *sums) noteLines(s *state.State, withHeld bool) {
+	note := func(e *state.Enclave, id uint32, circuit string, held power.Watts) {
+		key := part{partKey{e.Name, id}, e}
+		if !withHeld {
+			held = 0
+		}
+		h.lines[key] = line{circuit, max(h.lines[key].held, held)}
+	}
+	for _, e := range s.Enclaves {
+		if !slices.Contains(h.enclaves[e.Name], e) {
+			h.enclaves[e.Name] = append(h.enclaves[e.Name], e)
+		}
+		note(e, wire.Whole, "", e.Held)
+		for _, p := range e.Parts {
+			note(e, p.ID, p.Circuit.Name, p.Held)
 		}
 	}
+}
+
+// tellers returns who speaks for each part. Around a takeover two managers tell of it, and the one that measured more counts.
+func (h *sums) tellers() map[part]teller {
+	chosen := make(map[part]teller, len(h.told))
+	for from, sum := range h.told {
+		key, named := part{partKey: from.partKey}, h.enclaves[from.enclave]
+		if i := slices.IndexFunc(named, func(e *state.Enclave) bool { return from.fence <= e.Fence }); i >= 0 { // one that has ended keeps its last fence
+			key.of = named[i]
+		}
+		other, found := chosen[key]
+		if !found || cmp.Or(cmp.Compare(sum.Measured, h.told[other].Measured), cmp.Compare(from.fence, other.fence)) > 0 {
+			chosen[key] = from
+		}
+	}
+	return chosen
 }
 
 // Told reports whether every enclave has told of a second.
 func (d *Draws) Told(s *state.State, second int64) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	heard := d.at(second)
 	for _, e := range s.Enclaves {
-		if _, told := d.at(second).parts[partKey{e.Name, wire.Whole}]; !told && (len(e.Members) > 0 || e.Hall != nil && !e.Hall.Outside()) {
+		if !heard.hasWordOf(e) && (len(e.Members) > 0 || e.Hall != nil && !e.Hall.Outside()) {
 			return false
 		}
 	}
 	return true
 }
 
+// hasWordOf waits for the present manager, whose nodes repeat their last seconds to it.
+func (h *sums) hasWordOf(e *state.Enclave) bool {
+	_, told := h.told[teller{partKey{e.Name, wire.Whole}, e.Fence}]
+	_, toldWithoutFence := h.told[teller{partKey{e.Name, wire.Whole}, 0}]
+	return told || toldWithoutFence
+}
+
 // Second is what was drawn in one second. The record of the past and the counters of energy both come from it.
 type Second struct {
 	drawlog.Second
 	ByEnclave  map[string]wire.PartSum
-	ByPriority []power.Watts // nil if a manager does not tell
+	ByPriority []power.Watts
 }
 
 // Second adds up one second of the book's time. What nobody has told of is unmeasured, at the most that it may draw:
@@ -103,20 +164,28 @@ func (d *Draws) Second(s *state.State, second int64) Second {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	heard, floors := d.at(second), floorsOf(s)
-	heard.noteCircuits(s)
+	heard.noteLines(s, heard.floors == nil)
 	all := Second{
 		drawlog.Second{Number: second, From: s.BookClock().DateOf(1000 * second), Sums: make(map[string]wire.Sum, len(floors))},
-		make(map[string]wire.PartSum, len(s.Enclaves)), heard.sumPriorities(),
+		make(map[string]wire.PartSum, len(s.Enclaves)), make([]power.Watts, len(wire.Drawn{}.ByPriority)),
 	}
-	totals := make(map[string]total, len(floors))
-	for key, sum := range heard.parts {
+	totals, tellers := make(map[string]total, len(floors)), heard.tellers()
+	for key, from := range tellers {
+		sum := heard.told[from]
 		if key.id == wire.Whole {
-			totals[""], all.ByEnclave[key.enclave] = totals[""].with(sum), sum
-		} else if name, known := heard.circuits[key]; known {
-			totals[name] = totals[name].with(sum)
+			totals[""] = totals[""].with(sum)
+			all.addEnclave(key.enclave, sum, heard.byPriority[from])
+		} else if l, known := heard.lines[key]; known {
+			totals[l.circuit] = totals[l.circuit].with(sum)
 		}
 	}
-	leases := heard.untoldLeases(s)
+	leases := map[string]power.Watts{} // of the lines that nobody has told of
+	for key, l := range heard.lines {
+		if _, told := tellers[key]; !told {
+			leases[l.circuit] += l.held
+			all.Unbounded = all.Unbounded || heard.floors == nil
+		}
+	}
 	for name, now := range floors {
 		then, known := heard.floors[name]
 		if !known {
@@ -145,30 +214,14 @@ func addMadeUp(s *state.State, sums map[string]wire.Sum) {
 	}
 }
 
-func (h *sums) sumPriorities() []power.Watts {
-	var all [3]power.Watts
-	for _, enclave := range h.byPriority {
-		for priority, draw := range enclave {
-			all[priority] += draw
-		}
+func (all *Second) addEnclave(name string, sum wire.PartSum, byPriority [3]power.Watts) {
+	namesake := all.ByEnclave[name]
+	sum.Add(namesake.Sum)
+	sum.Floors += namesake.Floors
+	all.ByEnclave[name] = sum
+	for priority, draw := range byPriority {
+		all.ByPriority[priority] += draw
 	}
-	return all[:]
-}
-
-// untoldLeases returns what is held by the enclaves and parts that have told nothing, named as the floors are.
-func (h *sums) untoldLeases(s *state.State) map[string]power.Watts {
-	leases := map[string]power.Watts{}
-	for _, e := range s.Enclaves {
-		if _, told := h.parts[partKey{e.Name, wire.Whole}]; !told {
-			leases[""] += e.Held
-		}
-		for _, p := range e.Parts {
-			if _, told := h.parts[partKey{e.Name, p.ID}]; !told {
-				leases[p.Circuit.Name] += p.Held
-			}
-		}
-	}
-	return leases
 }
 
 // total adds up the sums of the machine or of a circuit. Their floors show how many of its nodes they stand for.

@@ -65,3 +65,36 @@ func TestLaterFloorsLeaveNothingUnmeasured(t *testing.T) {
 		t.Errorf("floors of %v give %+v", s.Floors(), got)
 	}
 }
+
+func TestASilentEnclaveCountsAtWhatItHeldInThatSecond(t *testing.T) {
+	var d Draws
+	s := fourNodes(t)
+	s.Enclaves[0].Held = 5000
+	d.Begin(s, 1)
+	s.Enclaves[0].Held = 0 // its lease has run out since
+	if got := d.Second(s, 1); got.Sums[""].Unmeasured != 9000 || got.Unbounded {
+		t.Errorf("got %+v", got)
+	}
+	if got := d.Second(s, 0); !got.Unbounded {
+		t.Errorf("a second from before this root led is %+v", got)
+	}
+}
+
+func TestAnEnclavesLastSecondsAreNotBookedOnItsNamesake(t *testing.T) {
+	var d Draws
+	s := fourNodes(t)
+	old, rack := s.Enclaves[0], s.Circuits[0]
+	old.Fence = 5
+	d.Begin(s, 1)
+	d.Hear(&wire.Drawn{Enclave: old.Name, Fence: 5, Second: 1, Parts: []wire.PartSum{{Part: old.Parts[0].ID, Sum: wire.Sum{Measured: 8000}, Floors: 4000}}})
+
+	other := new(state.Circuit)
+	other.Name = "other"
+	namesake := &state.Enclave{Name: old.Name, Fence: 9}
+	namesake.Parts = []*state.Part{{ID: old.Parts[0].ID, Enclave: namesake, Circuit: other}}
+	s.Enclaves, s.Circuits, rack.Parts, other.Parts = []*state.Enclave{namesake}, append(s.Circuits, other), nil, namesake.Parts
+	d.Hear(&wire.Drawn{Enclave: old.Name, Fence: 9, Second: 1, Parts: []wire.PartSum{{Part: old.Parts[0].ID, Sum: wire.Sum{Measured: 1000}}}})
+	if got := d.Second(s, 1).Sums; got["rack"].Measured != 8000 || got["other"].Measured != 1000 {
+		t.Errorf("got %+v", got)
+	}
+}

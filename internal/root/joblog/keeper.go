@@ -148,14 +148,19 @@ func (k *Keeper) view(look func(*contents)) error {
 }
 
 // Runs returns the records of a job's last runs, the newest first. Call AwaitWhole first.
-func (k *Keeper) Runs(id string) (records []billing.Record, _ error) {
+func (k *Keeper) Runs(id string) ([]billing.Record, error) { return k.RunsOfUser(id, "") }
+
+// RunsOfUser is Runs for one user's, or with "" for anybody's. A scheduler may give an id again.
+func (k *Keeper) RunsOfUser(id, user string) (records []billing.Record, _ error) {
 	err := k.view(func(c *contents) {
 		cursor, prefix := c.jobs.Bucket.Cursor(), idPrefix(id)
 		cursor.Seek(jobKey(billing.Key{ID: id, Started: -1})) // past them all
 		for key, value := cursor.Prev(); bytes.HasPrefix(key, prefix) && len(records) < MaxRuns; key, value = cursor.Prev() {
 			var stored storedRecord
 			c.jobs.read(key, value, &stored)
-			records = append(records, stored.asSaved())
+			if r := stored.asSaved(); user == "" || r.Owner.User == user {
+				records = append(records, r)
+			}
 		}
 		c.fail(c.Lacks.check())
 	})

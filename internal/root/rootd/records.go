@@ -74,8 +74,8 @@ func (s *Server) AwaitRecords(ctx context.Context) error {
 	return s.jobs.AwaitWhole(ctx)
 }
 
-// JobRuns returns a job's last runs, the newest first. Only a running job is answered for while the archive lacks records.
-func (s *Server) JobRuns(ctx context.Context, id string) (runs []billing.Record, _ error) {
+// JobRuns returns a job's last runs, the newest first: one user's, or with "" anybody's. Only a running job is answered for while the archive lacks records.
+func (s *Server) JobRuns(ctx context.Context, id, user string) (runs []billing.Record, _ error) {
 	_ = s.AwaitSaved(ctx, id) // the book can describe a run that has no record yet
 	err := s.readBook(ctx, func(r *root.Root) func(*billing.Book) {
 		if j := r.State().Job(id); j != nil && r.State().Format() < state.Format4 {
@@ -87,13 +87,14 @@ func (s *Server) JobRuns(ctx context.Context, id string) (runs []billing.Record,
 	if err != nil {
 		return nil, err
 	}
+	runs = slices.DeleteFunc(runs, func(r billing.Record) bool { return user != "" && r.Owner.User != user })
 	running := slices.ContainsFunc(runs, func(r billing.Record) bool { return r.Ended == 0 })
 	if running {
 		_ = s.jobs.Save(false) // it logs its errors
 	} else if err := s.jobs.AwaitWhole(ctx); err != nil {
 		return nil, err
 	}
-	saved, err := s.jobs.Runs(id)
+	saved, err := s.jobs.RunsOfUser(id, user)
 	if err != nil && !running {
 		return nil, err
 	}
