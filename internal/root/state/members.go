@@ -65,7 +65,7 @@ func (s *State) enter(n *Node, enclave string) {
 	n.Published, n.Entering = n.Sheet.Min, true
 	s.setTarget(n, enclave)
 	s.join(n)
-	if i := s.adoptable(n.Name); i < 0 || !s.strays[n.Name][i].Heard { // one that has been heard has taken that over
+	if !s.runsAsStray(n.Name) { // or that has taken the figure over
 		n.Unlimited = s.unlimitedIfOn[n.Name]
 	}
 	delete(s.unlimitedIfOn, n.Name)

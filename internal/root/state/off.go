@@ -198,5 +198,5 @@ func (s *State) planOn(nodes []*Node, r *Request) (func(), *Refusal) {
 			s.enter(n, m.To)
 		}
 		s.wakeJobs()
-	}), s.explainDormant(s.checkGrowth(growth), returning)
+	}), cmp.Or(s.explainDormant(s.checkGrowth(growth), returning), s.checkUnlimited(returning))
 }

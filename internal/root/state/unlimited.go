@@ -1,10 +1,12 @@
 package state
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 
 	"wattlease/internal/base/datasheet"
+	"wattlease/internal/base/hostlist"
 	"wattlease/internal/base/power"
 )
 
@@ -103,6 +105,40 @@ func (s *State) unlimitedOfStray(stray Stray, before power.Watts) power.Watts {
 // StrayAppliesLimits reports whether a stray's agent says that its setting limits the machine.
 func (s *State) StrayAppliesLimits(stray Stray) bool {
 	return stray.Hardware != nil && stray.Hardware.Mode != datasheet.Watch && !s.IsUnguardedStray(stray)
+}
+
+// runsAsStray reports whether a node that is added or switched on would get a machine that has been heard.
+func (s *State) runsAsStray(name string) bool {
+	i := s.adoptable(name)
+	return i >= 0 && s.strays[name][i].Heard
+}
+
+// checkUnlimited refuses to switch nodes on that would never have room. One that may have no limit needs all that it can draw
+// before it is powered, and shows a limit only afterwards. Meanwhile it would hold all others at their floors.
+func (s *State) checkUnlimited(returning []*Node) *Refusal {
+	var g growth
+	var names []string
+	for _, n := range returning {
+		if n.member() || s.Format() < Format7 || s.HasFloor(n.Name) { // what has a floor already may be running
+			continue
+		}
+		entered := Node{Sheet: n.Sheet, Unlimited: s.unlimitedIfOn[n.Name]}
+		if entered.Unlimited != 0 || s.isBehindBMC(n) {
+			entered.Unlimited = max(entered.Unlimited, n.Sheet.Max)
+		}
+		if entered.UnlimitedDraw() > n.reserveGoal() {
+			names = append(names, n.Name)
+		}
+		g.add(n.Circuit, rise{more: floorSums{needed: max(entered.UnlimitedDraw(), n.reserveGoal())}})
+	}
+	if names == nil {
+		return nil
+	}
+	refusal := s.checkGrowth(g)
+	if refusal != nil {
+		refusal.Message += fmt.Sprintf(". Until they have shown limits, %s count at all that they can draw; switch on fewer at a time", hostlist.Brief(names))
+	}
+	return refusal
 }
 
 // rememberUnlimited keeps the figure of a machine that is said to be powered down. Names that are not registered give way if there are too many.

@@ -112,6 +112,18 @@ func TestARemovedMachineCountsAtItsFloorOnceItsSensorShowsALimit(t *testing.T) {
 	a.wantCounted("once it is within its floor", 100)
 }
 
+func TestNodesAreNotSwitchedOnIfTheirRangesWouldNeverFit(t *testing.T) {
+	for _, uncap := range noLimit {
+		a := newAsked(t)
+		most := uncap(a)
+		a.switchOff("n001")
+		a.ask(Request{Kind: SetCap, Watts: 511*100 + most - 1}, "")
+		a.wantRefusal(Request{Kind: NodesOn, Nodes: "n001"}, UnderFloors, "n001 count at all that they can draw")
+		a.ask(Request{Kind: SetCap, Watts: 511*100 + most}, "")
+		a.ask(Request{Kind: NodesOn, Nodes: "n001"}, "")
+	}
+}
+
 func TestAnUpgradeFindsTheMachinesThatHaveNoLimit(t *testing.T) {
 	s := New()
 	genesis := Genesis{Epoch: 1, Limits: Limits{Min: 100, Max: 300}, Cap: power.Megawatt, Nodes: "n[001-512]"}
