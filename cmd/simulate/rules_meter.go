@@ -19,6 +19,8 @@ var meterRules = []rule{
 	{"a load holds until the fallback has settled", "operator/meter/estimate.go", "now.Add(lasts+m.cluster.lowering())", "now.Add(m.cluster.lowering())"},
 	{"a feed that is not read is lost", "operator/meter/feeds.go", "s.well == 0 || now.Sub(s.well) > unreadAfter ||", "s.well == 0 ||"},
 	{"a feed is read as of its sample", "operator/meter/feeds.go", "stamp == 0 || stamp > s.stamp", "true"},
+	{"a raise adds its losses to a meter's load", "root/state/losses.go", "l.PPM != 0 && limit >", "false && limit >"},
+	{"a reader waits for a feed that another read as dead", "operator/meter/feeds.go", " || now < f.heard", ""},
 	{"a silent reader's feeds are lost", "root/state/circuitloads.go", "(l.Lost || silent)", "l.Lost"},
 	{"no lease is renewed past a table's fallback", "root/state/window.go", "len(l.Table) > 0 && l.Silent(ahead)", "false && l.Silent(ahead)"},
 }

@@ -114,7 +114,7 @@ func (f *follower) follow(s *state.State, b *state.Booked, now func() int64) {
 
 func (f *follower) followDraw(b *state.Booked) {
 	log := &b.Draw
-	f.resumed = b.Resumed
+	f.resumed, f.readings = b.Resumed, b.FeedLog
 	for _, p := range log.Closed {
 		if p.Number > f.Last {
 			f.pages = append(f.pages, p)

@@ -4,6 +4,7 @@ import (
 	"wattlease/internal/protocol/lease"
 	"wattlease/internal/root/billing"
 	"wattlease/internal/root/bookkeeping"
+	"wattlease/internal/root/feedlog"
 )
 
 // From format 4 on, the state has a billing.Book. A root keeps it at a bookkeeping.Desk, so that no lease waits for a bill.
@@ -66,12 +67,13 @@ type Booked struct {
 	Fence    lease.Fence
 	Began    bool  // the entry created the cluster
 	Resumed  int64 // as State.Resumed
+	FeedLog  feedlog.Log
 	schedule Schedule
 }
 
 // Follow is WithBook for a reader that is called after each entry.
 func (s *State) Follow(read func(*Booked)) {
-	booked := &Booked{s.book, s.FenceAt(s.Revision), s.jobChanges.Began && len(s.Gaps) == 0, s.Resumed(), s.Schedule}
+	booked := &Booked{s.book, s.FenceAt(s.Revision), s.jobChanges.Began && len(s.Gaps) == 0, s.Resumed(), s.FeedLog, s.Schedule}
 	s.desk.Post(func() { read(booked) })
 }
 

@@ -172,6 +172,7 @@ func (p *parser) circuit(node *yaml.Node, named map[string]bool) (c CircuitEntry
 			feeds.require(feeds.has(feed), feed, "is missing")
 			c.FeedSources = append(c.FeedSources, p.sources(p.section(new(feeds.values[feed]), s.what+": feed "+feed, sourceKeys...), askingOfFeeds, false))
 		}
+		feeds.require(!slices.EqualFunc(c.FeedSources[0], c.FeedSources[1], source.Same), "b", "has the same source as a, so the loss of one feed would not show")
 	}
 	return c
 }

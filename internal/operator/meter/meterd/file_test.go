@@ -88,6 +88,7 @@ func TestMistakesAreRefusedWithTheirLine(t *testing.T) {
 		{building, "circuits: [{name: r, feeds: {alone: 9kW, lost_under: 180V}}]", "lost_under: must be a number"},
 		{building, "circuits: [{name: r, feeds: {alone: 9kW, lost_under: 180, a: {" + modbus + "}}}]", "a feed has none"},
 		{building, "circuits: [{name: r, feeds: {alone: 9kW, lost_under: 180}}]", "feeds: a: is missing"},
+		{building, "circuits: [{name: r, feeds: {alone: 9kW, lost_under: 180, a: &a {modbus: {address: m, register: 1, type: int16}}, b: *a}}]", "b: has the same source"},
 		{building, "circuits:\n" + second + second, "line 9: .*another circuit has that name"},
 		{building, building + "circuits_load: building\ncircuits:\n" + second, "a meter is named building too"},
 		{building, "meters: []", "at least one"},

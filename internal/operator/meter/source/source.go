@@ -16,3 +16,19 @@ type Source interface {
 	// String names it for an operator.
 	String() string
 }
+
+// Same reports whether two sources read one register, object or query.
+func Same(a, b Source) bool { return identity(a) == identity(b) }
+
+// identity adds what a source's name leaves out, since it is rarely needed or is a secret.
+func identity(s Source) [3]any {
+	switch s := s.(type) {
+	case *Modbus:
+		return [...]any{s.String(), s.Unit, s.Input}
+	case *SNMP:
+		return [...]any{s.String(), s.Community, s.User}
+	case *Prometheus:
+		return [...]any{s.String(), s.batch.Authorization, nil}
+	}
+	return [...]any{s, nil, nil}
+}
