@@ -10,17 +10,34 @@ import (
 	"wattlease/internal/root/state"
 )
 
-// troubledIn returns the circuits of a load's table whose meters are doubted, and those that have lost a feed.
-func troubledIn(l *state.Load) (doubted, lost []string) {
+func absentCircuits(s *state.State) map[string]bool {
+	absent := map[string]bool{}
+	for _, l := range s.Schedule.Loads {
+		for i := range l.Table {
+			if name := l.Table[i].Circuit; s.Circuit(name) == nil {
+				absent[name] = true
+			}
+		}
+	}
+	return absent
+}
+
+// troubledIn returns the lines of a load's table that have no circuit, the others whose meters are doubted, and those that have lost a feed.
+func (s *Summary) troubledIn(l *state.Load) (absent, doubted, lost []string) {
 	for i := range l.Table {
-		if line := &l.Table[i]; line.Doubted {
+		line := &l.Table[i]
+		if s.absent[line.Circuit] {
+			absent = append(absent, line.Circuit)
+			continue
+		}
+		if line.Doubted {
 			doubted = append(doubted, line.Circuit)
 		}
-		if line := &l.Table[i]; line.Lost {
+		if line.Lost {
 			lost = append(lost, line.Circuit)
 		}
 	}
-	return doubted, lost
+	return absent, doubted, lost
 }
 
 // addTable adds what the other loads in a load's table draw to the sums of their circuits, which may be nil.
@@ -48,7 +65,11 @@ func (s *Summary) warnOfTable(w *warning.List, l *state.Load) {
 			l.Name, calendar.Format(inZone(l.Read, "")), len(l.Table))
 		return
 	}
-	doubted, lost := troubledIn(l)
+	absent, doubted, lost := s.troubledIn(l)
+	if len(absent) > 0 {
+		w.Add(warning.LoadSilent, "load %s has meters or feeds for circuits %s, which do not exist, so those hold nothing back: "+
+			"add the circuits, or mend the file of meters and restart its readers", l.Name, briefList(absent))
+	}
 	if len(doubted) > 0 {
 		w.Add(warning.LoadSilent, "the meters of circuits %s are not believed, so their other loads count at their fallbacks: the reader's log says why", briefList(doubted))
 	}

@@ -69,8 +69,9 @@ func (s Stamp) describeLimitOf(c *circuit) string {
 type circuitCounts struct {
 	circuits, binding int
 	unenforced        int
-	overLimit         []circuit // their reserved floors pass their limits
-	overWorst         []string  // theirs would, if their meters or a feed failed
+	overLimit         []circuit       // their reserved floors pass their limits
+	overWorst         []string        // theirs would, if their meters or a feed failed
+	absent            map[string]bool // the names in loads' tables that no circuit has
 
 	ownLimits map[string]power.Watts // of those that have named limits
 }
@@ -83,6 +84,7 @@ func countCircuits(now clock.Time, r *root.Root, machine water.Level, seen sight
 			counts.ownLimits[c.Name] = c.Limit
 		}
 	}
+	counts.absent = absentCircuits(r.State())
 	for _, original := range r.State().Circuits {
 		if r.CircuitLevel(now, original) < water.TierPeak && captureCircuit(now, r, original, machine).binds() {
 			counts.binding++

@@ -55,7 +55,7 @@ func (s *State) planRewiring(r *Request, checkLimit func(*Circuit, power.Watts) 
 	}
 	lines := r.circuitLines()
 	w := s.draft(lines, divided.Cells, r.Prune)
-	if refusal := cmp.Or(s.checkRewiring(w), s.checkLimitsStay(w)); refusal != nil {
+	if refusal := cmp.Or(s.checkRewiring(w), s.checkLimitsStay(w), s.checkMetersStay(w)); refusal != nil {
 		return nil, refusal
 	}
 	w.limits = make([]AwaitedLimit, len(lines))
