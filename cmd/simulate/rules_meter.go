@@ -21,6 +21,7 @@ var meterRules = []rule{
 	{"a feed is read as of its sample", "operator/meter/feeds.go", "stamp == 0 || stamp > s.stamp", "true"},
 	{"a raise adds its losses to a meter's load", "root/state/losses.go", "l.PPM != 0 && limit >", "false && limit >"},
 	{"a reader waits for a feed that another read as dead", "operator/meter/feeds.go", " || now < f.heard", ""},
+	{"a hall's margin waits for the halls that it may cut", "operator/overview/draw.go", "s.Tie.Told.Lowering != 0", "false"},
 	{"a silent reader's feeds are lost", "root/state/circuitloads.go", "(l.Lost || silent)", "l.Lost"},
 	{"no lease is renewed past a table's fallback", "root/state/window.go", "len(l.Table) > 0 && l.Silent(ahead)", "false && l.Silent(ahead)"},
 }

@@ -1,6 +1,8 @@
 package root
 
 import (
+	"math"
+
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/ledger"
@@ -47,6 +49,9 @@ func (e *enclave) loads(now clock.Time) wire.Loads {
 	loads := e.tenure.ping.Loads
 	if e.tenure.ping.Serial == 0 {
 		loads = e.leader.state.Schedule.LoadsOf(e.Name)
+	}
+	if loads.Margin = min(loads.Margin, loads.Metered); e.leader.state.Format() < state.Format7 {
+		loads.Margin = 0
 	}
 	if e.sendsNoPings(now) {
 		loads.Counted = loads.WhenSilent
@@ -158,6 +163,9 @@ func (e *enclave) tellOfLoads(now clock.Time, ping *wire.HallPing, told *wire.Ce
 	var due power.Watts
 	if ping.Loads.WhenSilent > 0 {
 		due = l.dueCredits(now, countedLoads)[e]
+	}
+	if e.unpayable(ping.Loads.WhenSilent) > 0 && !s.Schedule.MeterSeesHalls() && !e.Hall.Outside() {
+		told.Lowering = uint32(math.Ceil(s.LoweringTime(s.Slowest().Write).Seconds()))
 	}
 	if credit.IsKept() && ping.KeepsCredit {
 		if told.Credit, told.Unfit = credit, max(counted-due, 0); ping.Loads.WhenSilent > 0 {

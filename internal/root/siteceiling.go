@@ -103,6 +103,9 @@ func (b *borrower) newWord() *wire.SiteWord {
 	if moved := max(word.Most-saved.Most, saved.Most-word.Most); moved < word.Most/200 || s.Format() < state.Format7 { // every reading at the site moves it
 		word.Most = saved.Most
 	}
+	if s.Format() < state.Format7 {
+		word.Lowering = 0
+	}
 	if s.Tie.Told != nil && word == *saved {
 		return nil
 	}

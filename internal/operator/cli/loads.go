@@ -51,7 +51,7 @@ func meterState(l api.Load) string {
 		return "impossible reading"
 	case l.Silent:
 		return "meter silent"
-	case l.TTLS == 0:
+	case l.TTLS == 0 && l.FallbackW == 0 && !l.Meter.HasReading(): // the sum of a hall's loads has no TTL of its own
 		return "fixed"
 	case l.Meter.ByReader && !l.Meter.HasReading():
 		return "no reading yet"

@@ -1,6 +1,8 @@
 package overview
 
 import (
+	"time"
+
 	"wattlease/internal/base/power"
 	"wattlease/internal/operator/api"
 	"wattlease/internal/root/draws"
@@ -12,7 +14,7 @@ func DescribeDraw(s *state.State, recent []draws.Total, now int64) api.Draw {
 	slowest := s.Slowest()
 	d := api.Draw{
 		Seconds: []api.DrawnSecond{}, Loads: []api.LoadTerms{},
-		GrossW: int64(s.Gross()), FeedW: int64(s.Feed), LoweringMS: s.LoweringTime(slowest.Write).Milliseconds(), SettleMS: s.LongestSettle().Milliseconds(),
+		GrossW: int64(s.Gross()), FeedW: int64(s.Feed), LoweringMS: loadsLowering(s, slowest.Write).Milliseconds(), SettleMS: s.LongestSettle().Milliseconds(),
 		SensorMS: max(slowest.Sample, slowest.Window).Milliseconds(), UnseenW: int64(s.Unseen()), MisdatedMS: draws.Misdated(s), ShortestTTLS: s.ShortestTTL(),
 		TakesLosses: s.Format() >= state.Format7,
 	}
@@ -31,6 +33,15 @@ func DescribeDraw(s *state.State, recent []draws.Total, now int64) api.Draw {
 		d.Loads = append(d.Loads, terms)
 	}
 	return d
+}
+
+// loadsLowering returns how long the draw may take to follow a higher load. What a hall's own nodes cannot give comes off other halls.
+func loadsLowering(s *state.State, write time.Duration) time.Duration {
+	const toSite = time.Second // for a ping, and an entry there
+	if s.Bound() && s.Tie.Told != nil && s.Tie.Told.Lowering != 0 {
+		return max(s.LoweringTime(write), toSite+time.Duration(s.Tie.Told.Lowering)*time.Second)
+	}
+	return s.LoweringTime(write)
 }
 
 // FillLoad turns a call that sets a load into a request.

@@ -241,6 +241,8 @@ type Loads struct {
 	Counted    power.Watts // what the hall takes off its ceiling for them
 	WhenSilent power.Watts // what it would if every meter were silent
 	Read       int64       // the Unix second of the newest reading
+
+	Margin power.Watts `cbor:",omitempty" format:"7"` // the part of Metered that readers have added. A HallPing has it at its end
 }
 
 func (l *Loads) fields(c *codec) {
@@ -278,6 +280,7 @@ func (m *HallPing) fields(c *codec) {
 	c.flags(&m.KeepsCredit)
 	m.Credit.fields(c)
 	c.watts(&m.Unpaid)
+	c.watts(&m.Loads.Margin)
 }
 
 // HallPong answers a HallPing.

@@ -66,6 +66,9 @@ type SiteWord struct {
 	Unfit  power.Watts // the part of those loads for which it has no room even now
 
 	Most power.Watts `cbor:",omitempty" format:"7"` // what the hall's nodes could have if no other hall borrowed; 0 if that is unknown
+
+	// Lowering is the seconds that the site's slowest nodes take to follow a cut, if a rise of the hall's loads may fall on other halls; else 0.
+	Lowering uint32 `cbor:",omitempty" format:"7"`
 }
 
 // Route implements Message.
@@ -85,4 +88,5 @@ func (m *CeilingForHall) fields(c *codec) {
 	number(c, &m.RoomMade)
 	m.Credit.fields(c)
 	c.watts(&m.Most)
+	number(c, &m.Lowering)
 }

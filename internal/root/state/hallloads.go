@@ -4,6 +4,7 @@ import (
 	"iter"
 	"slices"
 	"strings"
+	"time"
 
 	"wattlease/internal/protocol/wire"
 )
@@ -53,6 +54,7 @@ func (sc *Schedule) LoadsForSite() wire.Loads {
 			continue
 		}
 		sum.Metered, sum.WhenSilent, sum.Read = sum.Metered+l.Watts, sum.WhenSilent+l.WhenSilent(), max(sum.Read, l.Read)
+		sum.Margin += max(l.Watts-l.WithoutMargin(sc.Window), 0)
 	}
 	return sum
 }
@@ -63,7 +65,11 @@ func (sc *Schedule) LoadsOf(hall string) wire.Loads {
 		return wire.Loads{}
 	}
 	l, _ := sc.Load(hallLoadPrefix + hall)
-	return wire.Loads{Metered: l.Watts, Counted: l.Most(sc.Window), WhenSilent: l.WhenSilent(), Read: l.Read}
+	loads := wire.Loads{Metered: l.Watts, Counted: l.Most(sc.Window), WhenSilent: l.WhenSilent(), Read: l.Read}
+	if l.Meter.HasReading() {
+		loads.Margin = l.Watts - l.Meter.Other
+	}
+	return loads
 }
 
 // ownLoads counts those that requests have set.
@@ -83,6 +89,9 @@ func (s *State) hearHallLoads(reports []HallLoads) {
 		l := Load{Name: hallLoadPrefix + r.Hall, Watts: r.Metered, Revision: s.Revision, Read: r.Read}
 		if r.WhenSilent > r.Metered {
 			l.Fallback = r.WhenSilent
+		}
+		if drawn := r.Metered - r.Margin; r.Margin > 0 { // the hall's meters count as one
+			l.Meter = Metered{Watts: drawn, Other: drawn, Stands: time.Second.Milliseconds()}
 		}
 		if r.Counted > r.Metered {
 			l.Assumed = r.Counted
