@@ -32,7 +32,7 @@ type Hearing struct {
 // machine under the same name must not be heard: its word that it holds nothing would free
 // the watts that the first is still drawing. A report under a revoked key is refused for the same reason.
 func (n *Lease) Accepts(r *wire.Report) bool {
-	listed := r.Hardware == n.terms.Hardware && r.Serial == n.terms.Serial && (!r.Untold || !n.terms.Told)
+	listed := r.Hardware == n.terms.Hardware && r.Serial == n.terms.Serial && !(r.Untold && n.terms.Told) //nolint:staticcheck // it names the one case that is refused
 	return listed && r.Fence == n.fence && r.Run != 0
 }
 
