@@ -8,6 +8,8 @@ from dataclasses import dataclass
 from math import inf
 
 HALLS, REFUSED, LOWERING_S = "abc", (1, 2), 5
+HALL_LOADS = ["load " + h for h in HALLS]
+CEILING = ["cap", "limit", "load", *HALL_LOADS]
 judged, broken = Counter(), Counter()
 
 
@@ -42,6 +44,8 @@ def target(call):
             return hall, watts
         case "site", ["hall", "remove", hall, *_]:
             return "member " + hall, False
+        case hall, ["load", "set", _, watts, *_]:
+            return "load " + hall, watts
         case hall, ["site", "join", *_]:
             return "member " + hall, True
         case "a", ["node", "set", _, _, mode, *_]:
@@ -56,7 +60,7 @@ class Record:
             row = json.loads(line)
             self.rows[row["kind"]].append(row)
         first = {"cap": 420_000, "limit": inf, "load": 0}
-        self.writes = defaultdict(list, {name: [Write(value, 0, 0, 0)] for name, value in {**first, "keep": False}.items()})
+        self.writes = defaultdict(list, {name: [Write(value, 0, 0, 0)] for name, value in {**first, **dict.fromkeys(HALL_LOADS, 0), "keep": False}.items()})
         for call in self.rows["call"]:
             name, value = target(call)
             if name and call["code"] not in REFUSED:
@@ -69,6 +73,9 @@ class Record:
             for hall in HALLS:  # The site takes the base that the hall had last heard of, or else the backup's.
                 self.writes[hall].sort(key=lambda w: w.began)
                 self.writes[hall] += [Write(v, at) for v in [80_000, *possible(self.writes[hall], at, at, lambda w: w.enforced)]]
+        for r in self.rows["restore"]:  # A hall's backup has no load, and a site's has none of its halls'.
+            for hall in HALLS if r["cluster"] == "site" else r["cluster"]:
+                self.writes["load " + hall].append(Write(0, r["t"]))
         for writes in self.writes.values():
             writes.sort(key=lambda w: w.began)
 
@@ -105,6 +112,9 @@ class Record:
         keeps, members = any(self.in_force("keep", s)), self.members(s)
         total, ceiling = sum(s["watts"][h] for h in members), self.ceiling(s, inf if keeps and self.troubled("a", s) or keeps and self.faults(s, 5) else LOWERING_S)
         self.demand("the settings fit the ceiling", total <= ceiling, s, f"{s['watts']} under {ceiling}")
+        loads = sum(min(self.in_force(name, s)) for name in ["load", *("load " + h for h in members)])
+        gross = min(max(self.in_force(name, s)) for name in ("cap", "limit"))
+        self.demand("enforced loads have room", total + loads <= gross, s, f"{s['watts']} and {loads} under {gross}")
         for h in members:
             if not self.troubled(h, s):
                 self.demand("no lease of a healthy hall runs out", not s["lapsed"][h], s, s["lapsed"])
@@ -122,9 +132,9 @@ class Record:
             return
         draw = status.get("usage", status)["draw_w"]
         self.demand("the draw that is shown fits an enforced ceiling", draw <= cap["ceiling_w"], call, f"{draw} under {cap['ceiling_w']}")
-        if all(len(self.saved(name, call)) == 1 for name in ("cap", "limit", "load")):
+        if all(len(self.saved(name, call)) == 1 for name in CEILING):
             after = next((s for s in self.rows["sample"] if s["began"] > call["t"]), None)
-            if after and all(self.saved(name, after) == self.saved(name, call) for name in ("cap", "limit", "load")):
+            if after and all(self.saved(name, after) == self.saved(name, call) for name in CEILING):
                 self.demand("what is called enforced holds", sum(after["watts"][h] for h in self.members(after)) <= cap["ceiling_w"], call, f"{after['watts']} under {cap['ceiling_w']}")
 
     def check_change(self, call):
@@ -147,6 +157,7 @@ class Record:
         for row in self.rows["calm"]:
             last = self.rows["sample"][-100:]
             most, ceiling = max(sum(s["watts"].values()) for s in last), self.ceiling(last[-1], LOWERING_S, LOWERING_S)
+            ceiling -= sum(max(self.saved(name, last[-1])) for name in HALL_LOADS)
             self.demand("the site recovers", most >= 0.995 * ceiling, row, f"{most} of {ceiling}")
 
 

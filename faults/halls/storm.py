@@ -2,7 +2,7 @@
 """storm.py BINARY SEED SECONDS RECORD [FAULT...]: runs a real site of three halls under load and faults, and records what its clients and devices saw.
 
 judge.py checks the record. Run this as root, under `unshare -npf --mount-proc --kill-child`: it cuts links with nft.
-In odd seeds the nodes of hall a are told, now and then, to keep their settings.
+In odd seeds the nodes of hall a are told, now and then, to keep their settings. From seed 1000 on, the halls have loads too.
 """
 
 import json
@@ -128,6 +128,13 @@ def operate():
             call("site", f"{line} --json --timeout 3s {own.choice(['--no-wait', '--wait 4s'])}")
 
 
+def meter_halls():
+    own = random.Random(SEED + 3000)
+    while SEED >= 1000 and not ended.wait(own.choice([0.1, 1, 4])):
+        with operating:
+            call(own.choice(HALLS), f"load set cooling {own.randint(0, 25)}kW --json --timeout 3s --wait 2s")
+
+
 def turn_jobs_over():
     own, job = random.Random(SEED + 2000), 0
     while not ended.is_set():
@@ -219,6 +226,8 @@ def rejoin(_):
     with operating:
         insist("site", "cap set 420kW --json")
         call("site", "limit remove dr --json")
+        if SEED >= 1000:  # Its base may have no room for the load.
+            insist(hall, "load set cooling 0kW --json")
         insist(hall, "site leave --json")
         time.sleep(1)
         insist("site", f"hall remove {hall} --json")
@@ -239,7 +248,7 @@ def main():
     os.environ.update(WATTLEASE_DEVICES=f"{D}/dev", CACHE_DIRECTORY=f"{D}/cache", GOMAXPROCS="2")
     subprocess.run("ip link set lo up && nft 'add table ip t; add chain ip t in { type filter hook input priority 0; }'", shell=True, check=True)
     build()
-    for work in (sample, operate, turn_jobs_over, read):
+    for work in (sample, operate, meter_halls, turn_jobs_over, read):
         threading.Thread(target=work, daemon=True).start()
     faults = [globals()[name] for name in sys.argv[5:]] or [crash, crash, pause, pause, cut, cut, cut, old_disk, restore, resize, rejoin]
     end = now() + SECONDS

@@ -26,8 +26,8 @@ type siteChecker struct {
 	cap     watchedLimit
 	changed bool // the site's state has, since the last check
 
-	foundFloors power.Watts // what halls have told of floors beyond their bases, since the cap was last in force
-	inDoubt     bool        // the site was recovering at the last check, or had yet to account for a hall
+	found   power.Watts // what halls have told of floors or kept loans beyond their bases, since the cap was last in force
+	inDoubt bool        // the site was recovering at the last check, or had yet to account for a hall
 
 	loads       watchedLoads // the site's own
 	loadsResume clock.Time   // no load is checked before, after a recovery
@@ -47,17 +47,19 @@ type watchedHall struct {
 	left    wire.HallID // that it has left in good order, until an operator sets its cap or joins it again
 	removed wire.HallID // the site's operator has said that it is off the feed
 
-	joining   wire.HallID // that it is joining, until it settles or comes to allow more than it did when it asked
-	joinsWith power.Watts // what it then allowed
-	announced bool        // the site has heard of that joining
-	reserved  power.Watts // by the site, after the site's last entry
+	joining    wire.HallID // that it is joining, until it settles or comes to allow more than it did when it asked
+	joinsWith  power.Watts // what it then allowed
+	announced  bool        // the site has heard of that joining
+	formerLoan power.Watts // what it still held for the hall then, after a forced leaving
+	reserved   power.Watts // by the site, after the site's last entry
 
 	loads     watchedLoads
 	joined    clock.Time  // since when the site's promises cover its loads; 0 while they do not
 	apart     clock.Time  // when it and the site could last not agree on anything
 	everFound power.Watts // all floors that it has found
 
-	mostKept recentMost // of what no cut at the site could take from it
+	distrusted clock.Time // when one of its devices last disobeyed, or was in quarantine
+	mostKept   recentMost // of what no cut at the site could take from it
 }
 
 // onCommit is an observer of entries alone.
@@ -187,7 +189,7 @@ func (c *siteChecker) committed(command state.Command, result state.Result) {
 		}
 	}
 	if c.callsCapInForce() {
-		c.cap.saved, c.foundFloors = []savedLimit{{limit: s.Cap}}, 0
+		c.cap.saved, c.found = []savedLimit{{limit: s.Cap}}, 0
 	}
 }
 
@@ -206,8 +208,13 @@ func (c *siteChecker) followRecord(h *watchedHall, u *state.Update) {
 	if u == nil || !slices.ContainsFunc(u.Halls, func(r state.HallReport) bool { return r.Hall == h.name }) {
 		return
 	}
-	if own := h.log.state; own.Tie != nil && h.joining.Serial == e.Hall.Serial && e.Manager.Run >= own.RankLead+own.Tie.Joined {
-		h.announced = true
+	if own := h.log.state; own.Tie != nil && h.joining.Serial == e.Hall.Serial && e.Manager.Run >= own.RankLead+own.Tie.Joined && !h.announced {
+		h.announced, h.formerLoan = true, e.Held
+	}
+	for _, r := range u.Halls {
+		if r.Hall == h.name && r.Holding != 0 { // a restored site has found a loan that silent nodes keep
+			c.found += e.Held
+		}
 	}
 	switch found := max(h.reserved-before, 0); {
 	case e.Hall.Doubted && e.Hall.Published.Version == c.state.FenceAt(c.state.Revision) || h.doubted:
@@ -215,7 +222,7 @@ func (c *siteChecker) followRecord(h *watchedHall, u *state.Update) {
 			c.cap.saved[i].excused += found
 		}
 	case e.Hall.Terms.Floors > e.Hall.Reserved:
-		c.foundFloors += found
+		c.found += found
 	}
 }
 
@@ -267,7 +274,7 @@ func (c *siteChecker) check() {
 		c.fail("cap", "the site's settings may sum to %d W with %d W in force", c.cap.settings, forSettings)
 	case c.cap.bounds > forBounds:
 		c.fail("cap", "the site's bounds may sum to %d W with %d W in force", c.cap.bounds, forBounds)
-	case held > c.cap.forLedger()+c.foundFloors:
+	case held > c.cap.forLedger()+c.found:
 		c.fail("cap", "the site's ledger holds %d W with %d W in force", held, c.cap.forLedger())
 	}
 }
@@ -345,7 +352,8 @@ func (c *siteChecker) checkHall(h *watchedHall, e *state.Enclave) (excused power
 	if h.excused = excused; !c.callsCapInForce() {
 		excused += joining
 		if h.place() == h.joining { // the floors that it told of may since have become leases
-			excused = max(excused, base-e.Hall.Reserved+joining)
+			h.formerLoan = min(h.formerLoan, e.Held)
+			excused = max(excused, base-e.Hall.Reserved+joining+h.formerLoan)
 		}
 	}
 	return excused

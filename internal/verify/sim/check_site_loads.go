@@ -133,11 +133,14 @@ func (c *siteChecker) checkOverdueLoads(grace time.Duration) {
 		if e.Hall.Outside() || c.now.Sub(h.offered) > offers.Silence || h.hasStalledDisk() || c.hasStalledDisk() {
 			h.apart = c.now
 		}
+		if h.hasDistrustedDevice() {
+			h.distrusted = c.now
+		}
 		kept := min(base, h.theCap().settings)
 		switch {
 		case c.now < h.apart.Add(grace): // the site can neither learn of its loads, nor take back the room that it has given them
 			own = min(own, max(e.Hall.Base-uncut, 0))
-		case h.hasDistrustedDevice(): // its base is set aside for that, and not for its loads
+		case c.now < h.distrusted.Add(grace): // its base is set aside for that device, and not for its loads
 		case h.loads.isChanging(overdue): // it has yet to hear what credit is due now
 		default:
 			kept = base - own
