@@ -75,19 +75,8 @@ func (b *Book) Apply(e *Entry) {
 		}
 	}
 	b.endSurveys(e.Surveyed)
-	for _, c := range e.Counts {
-		if r := b.bySerial[c.Run]; r != nil && b.count(r, &c) {
-			if c.GivenUp != 0 {
-				b.giveUp(c.GivenUp)
-			}
-			if c.Rough {
-				r.Unsurveyed = r.Unsurveyed.covering(c.Period)
-			}
-			if r.Outranked = r.Outranked || c.Lent || c.Shared > 0; r.Revival != nil {
-				b.hear(r, c.Witness, c.Until)
-			}
-			b.note(r)
-		}
+	for i := range e.Counts {
+		b.takeCount(&e.Counts[i])
 	}
 	for _, s := range e.Salvaged {
 		if r := b.bySerial[s.Run]; r != nil {
@@ -127,6 +116,23 @@ func (b *Book) recount(r *Run, c *Recount) {
 	defer b.spare(r, c.Nodes, c.Period)()
 	r.recount(c.Period)
 	r.Outranked = true
+	b.note(r)
+}
+
+func (b *Book) takeCount(c *Count) {
+	r := b.bySerial[c.Run]
+	if r == nil || !b.count(r, c) {
+		return
+	}
+	if c.GivenUp != 0 {
+		b.giveUp(c.GivenUp)
+	}
+	if c.Rough {
+		r.Unsurveyed = r.Unsurveyed.covering(c.Period)
+	}
+	if r.Outranked = r.Outranked || c.Lent || c.Shared > 0; r.Revival != nil {
+		b.hear(r, c.Witness, c.Until)
+	}
 	b.note(r)
 }
 

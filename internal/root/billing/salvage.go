@@ -146,7 +146,7 @@ func (b *Book) salvage(r *Run, s *Salvage) {
 		for _, region := range kept {
 			r.Owed = r.Owed.without(region)
 		}
-		b.addSlice(r, Slice{s.Period.common(r.Period), s.Measurement})
+		b.addSlice(r, Slice{s.common(r.Period), s.Measurement})
 	}
 	b.note(r)
 }

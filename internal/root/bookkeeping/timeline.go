@@ -133,12 +133,15 @@ func (t *timeline) nearest(date int64, edgeOf func(stretch) int64) int64 {
 	best, least := date, int64(dateSlack)
 	for _, run := range t.booked {
 		edge := edgeOf(run)
-		if distance := max(edge-date, date-edge); distance <= least && run.length() > 0 && !(t.Format7 && billing.IsMonthsEnd(edge)) { // no notice has dated a cut
+		if distance := max(edge-date, date-edge); distance <= least && run.length() > 0 && !t.isCut(edge) {
 			best, least = edge, distance
 		}
 	}
 	return best
 }
+
+// isCut reports whether an edge is a month's end, which no notice has dated.
+func (t *timeline) isCut(edge int64) bool { return t.Format7 && billing.IsMonthsEnd(edge) }
 
 // cut says that the job did not run in a period. What a run had after that becomes a resumed run.
 func (t *timeline) cut(p Interval) {
