@@ -34,8 +34,8 @@ func (n *member) hearOfTrial(r *wire.Report) {
 
 func (n *member) quarantined() bool { return n.OnTrial && !n.passed || n.onTrial && !n.Cleared }
 
-// followReserve comes before new terms. If the roots take over a quarantine's reserve, as after another
-// overdraw, the enclave's offer still has those watts. So no node rises until the roots have heard that it is gone.
+// followReserve comes before new terms. If a quarantine's reserve leaves the enclave, as after a move or another
+// overdraw, its offer still has those watts. So no node rises until the roots have heard that it is gone.
 func (n *member) followReserve(now clock.Time, m *wire.Member) {
 	if n.quarantined() && m.Range.Max < n.Range.Max {
 		n.enclave.reserveReturned = now

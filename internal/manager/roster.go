@@ -89,7 +89,7 @@ func (e *enclave) receiveRoster(now clock.Time, page *wire.Roster) {
 	var newcomers []member // in one array, since passes take them in this order
 	for place, m := range listed {
 		for len(old) > 0 && (old[0].Node != m.Node || old[0].Joined != m.Joined) {
-			e.dismiss(old[0])
+			e.dismiss(now, old[0])
 			old = old[1:]
 		}
 		var n *member
@@ -108,7 +108,7 @@ func (e *enclave) receiveRoster(now clock.Time, page *wire.Roster) {
 		members, leases = append(members, n), append(leases, &n.lease)
 	}
 	for _, n := range old {
-		e.dismiss(n)
+		e.dismiss(now, n)
 	}
 	e.keepLastSeconds()
 	e.members = members
@@ -127,14 +127,16 @@ func (e *enclave) receiveRoster(now clock.Time, page *wire.Roster) {
 
 func (e *enclave) admit(n *member, m wire.Member) {
 	*n = member{Member: m, listed: m.Addr, enclave: e, rosterPlace: -1, lease: e.grants.Admit(m)}
-	n.onTrial = m.OnTrial // its agent may have restarted, and is then told
+	n.onTrial = m.OnTrial             // its agent may have restarted, and is then told
+	n.lease.Distrust(n.quarantined()) // at once, since the next summary is taken to confirm the reserve
 	if other := e.manager.members[m.Node]; other == nil || other.lease.Fence().Less(n.lease.Fence()) {
 		e.manager.members[m.Node], e.manager.byHandle = n, e.manager.byHandle[:0]
 	}
 }
 
 // dismiss forgets a node that this manager has released.
-func (e *enclave) dismiss(n *member) {
+func (e *enclave) dismiss(now clock.Time, n *member) {
+	n.followReserve(now, &wire.Member{})
 	n.lease.Dismiss()
 	n.tallies.dismissed = true
 	n.setWorth(0)
@@ -161,7 +163,8 @@ func (n *member) update(now clock.Time, m wire.Member) {
 		n.passed, n.mayPass = false, false
 	}
 	n.Member = m
-	if m.JobRange.Max != 0 { // at once, since the node's next acknowledgement is taken to confirm it
+	n.lease.Distrust(n.quarantined()) // as in admit
+	if m.JobRange.Max != 0 {          // at once, since the node's next acknowledgement is taken to confirm it
 		n.lease.Lower(n.most())
 	}
 	n.followNewFloor(now, floor)

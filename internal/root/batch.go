@@ -60,7 +60,7 @@ func (l *leader) propose(now clock.Time) {
 	l.noteSharing()
 	l.adoptStuckLoans()
 	u.HallLoads = l.changedHallLoads(now)
-	u.Moves = l.regroup.plan(l, now)
+	u.Moves, u.Keepings = l.regroup.plan(l, now), l.books.Keepings()
 	u.Heard, u.Handovers, u.Quiet = l.heard.drain(now), l.handovers(now), l.agents.Quiet(now)
 	l.due = min(l.due, l.heard.due())
 	if l.state.Feed == 0 { // the state is from a version that had none

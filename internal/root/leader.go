@@ -32,7 +32,6 @@ type leader struct {
 	books *offers.Books
 
 	cap        budget
-	reserves   reserves
 	circuits   circuits
 	dividing   dividing
 	enclaves   []*enclave // as in the state

@@ -5,36 +5,12 @@ import (
 	"slices"
 
 	"wattlease/internal/base/clock"
-	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/state"
 )
 
 // The leader begins a quarantine on an agent's word, and ends it only on evidence of a test. That an agent or a
 // manager knows of no quarantine is no evidence: either may be new.
-
-// reserves has what managers must keep from other nodes for quarantined devices, as of a revision.
-type reserves struct {
-	revision uint64
-	byLine   map[*line]power.Watts
-}
-
-func (l *leader) followReserves() {
-	if l.reserves.revision == l.state.Revision {
-		return
-	}
-	l.reserves = reserves{revision: l.state.Revision}
-	for n := range l.state.OnTrial() {
-		if l.reserves.byLine == nil {
-			l.reserves.byLine = map[*line]power.Watts{}
-		}
-		e, watts := l.byName[n.Enclave], n.ManagersReserve()
-		l.reserves.byLine[e.whole()] += watts
-		for c := range n.Circuit.Outward() {
-			l.reserves.byLine[l.circuits.lines[e.Part(c)]] += watts
-		}
-	}
-}
 
 // watchQuarantines asks for the readings that may end a quarantine, a test or a clearing.
 func (l *leader) watchQuarantines(now clock.Time) {

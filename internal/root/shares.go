@@ -49,7 +49,7 @@ func (l *leader) rebalance(now clock.Time) {
 		}
 	}
 	l.books.Reclaim(now)
-	l.followReserves()
+	l.books.FollowReserves()
 	l.divideCircuits(now)
 	l.cap.gather(now)
 	l.scaleMinimums()
@@ -93,8 +93,8 @@ func (b *budget) gather(now clock.Time) {
 	b.claims = b.claims[:0]
 	for _, n := range b.lines {
 		claim := n.enclave.fromReserve(n.enclave.claim(now))
-		claim.Fixed = max(claim.Fixed, n.enclave.Hall.Untested()) // a trial outlasts the loan of a hall that is cut off
-		claim.Fine = n.enclave.leader.state.Schedule.Ramp != 0    // its margin may have no room for a coarse step
+		claim.Fixed = max(claim.Fixed, n.Reserve())            // a trial outlasts the loan of a hall that is cut off
+		claim.Fine = n.enclave.leader.state.Schedule.Ramp != 0 // its margin may have no room for a coarse step
 		claim.Fine = claim.Fine || n.use.Ask.Watts != 0
 		claim.Wide = n.enclave.hasWideMargins()
 		b.claims = append(b.claims, claim)
@@ -119,7 +119,7 @@ func (b *budget) aimAt(watts power.Watts, share func(i int) (power.Watts, bool))
 		ask := allocate.Ask{Has: n.Offer(), Target: n.Offer()}
 		if target, known := share(i); known {
 			ask.Target, ask.Asks, ask.Held = target, n.use.Ask.Watts, n.use.Ask.Held
-			ask.Fixed = n.reserved()
+			ask.Fixed = n.Reserve()
 		}
 		if h := n.enclave.Hall; h != nil && h.Unshared { // its lower base is enforced once it is down to its share
 			ask.Asks = 0
@@ -130,11 +130,6 @@ func (b *budget) aimAt(watts power.Watts, share func(i int) (power.Watts, bool))
 	for i, n := range b.lines {
 		n.Aim(b.asks[i].Target)
 	}
-}
-
-// reserved returns what is set aside under the line for devices in quarantine.
-func (n *line) reserved() power.Watts {
-	return max(n.enclave.leader.reserves.byLine[n], n.enclave.Hall.Untested())
 }
 
 // claim returns what the enclave wants of the cap.
@@ -159,7 +154,7 @@ func (e *enclave) claim(now clock.Time) allocate.Claim {
 // They include its quarantines' reserves, of which its manager may have yet to hear.
 func (n *line) fixed(now clock.Time) (watts power.Watts, movable bool) {
 	watts, movable = n.fixedByManager(now)
-	return max(watts, n.enclave.leader.reserves.byLine[n]), movable
+	return max(watts, n.Reserve()), movable
 }
 
 func (n *line) fixedByManager(now clock.Time) (watts power.Watts, movable bool) {

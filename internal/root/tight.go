@@ -41,5 +41,5 @@ func (l *leader) followTightness(now clock.Time) {
 
 // isLoose returns the value for wire.Offer. Quicker devices would wait for the watts of nodes that stay, and ramps and reserves count on exact shares.
 func (l *leader) isLoose() bool {
-	return l.cap.nextLook != 0 && !l.cap.someQuick && l.state.Schedule.Ramp == 0 && len(l.reserves.byLine) == 0 && l.state.Overdraws().Machines == 0
+	return l.cap.nextLook != 0 && !l.cap.someQuick && l.state.Schedule.Ramp == 0 && !l.books.HasReserves() && l.state.Overdraws().Machines == 0
 }

@@ -46,7 +46,8 @@ type Books struct {
 	wiring   uint64      // the state's Wiring, when its circuits were last followed
 	spare    power.Watts // the state's Spare
 	paid     power.Watts // its PaidFromLoan
-	owesBase bool        // the hall has told its site that it knows its first base, and has yet to take that
+	reserves reserves
+	owesBase bool // the hall has told its site that it knows its first base, and has yet to take that
 
 	seq       uint64 // of the newest offer to any enclave
 	answered  uint64 // the newest read barrier that may confirm renewals
@@ -211,7 +212,7 @@ func (b *Books) Restrain(watts power.Watts) {
 // Raise lifts offers towards their targets, as far as there is room.
 func (b *Books) Raise() {
 	lease.Assert(b.followsCircuits(), "raises are made under the committed circuits")
-	if b.loan != nil {
+	if b.FollowReserves(); b.loan != nil {
 		b.loan.fit()
 	}
 	for _, e := range b.enclaves {

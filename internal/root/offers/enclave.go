@@ -159,6 +159,7 @@ func (e *Enclave) uses(s *wire.Summary) iter.Seq2[*Line, *wire.Use] {
 
 func (e *Enclave) hearUse(s *wire.Summary, n *Line, use *wire.Use) (freed power.Watts) {
 	n.reported = true
+	e.hearReserve(s, n, use)
 	if n.beingMeasured() {
 		n.account.Lower(use.Holding)
 	}

@@ -25,7 +25,8 @@ type Line struct {
 	target   power.Watts
 	sent     wire.PartOffer // in the last offer
 	reported bool           // a summary has said what it holds
-	stuck    power.Watts    // what the last one says that its manager cannot cut
+	reserve  lineReserve
+	stuck    power.Watts // what the last one says that its manager cannot cut
 }
 
 // Part returns the part's ID, or wire.Whole.
@@ -88,6 +89,7 @@ func (n *Line) owesAck() bool { return n.account.OwesAck() }
 func (n *Line) send(seq uint64, expiry clock.Time) wire.PartOffer {
 	n.sent = n.next()
 	n.account.Send(seq, n.sent.Headroom, expiry)
+	n.reserve.send(seq, n.sent.Headroom)
 	n.sent.Held, n.sent.Excess, n.sent.Level, n.sent.Scarce = n.account.Sent(), n.limit.excess(), n.limit.Level.Sendable(), n.limit.Scarce
 	lease.Assert(n.sent.Headroom <= n.saved.Held, "the log holds all the watts that are offered")
 	lease.Assert(n.sent.Headroom <= n.sent.Held, "offered watts are held")

@@ -96,6 +96,7 @@ func (s *State) ApplyOutliving(fault bookkeeping.Fault, index uint64, c Command)
 	s.resumeRaises()
 	s.followTie(before.reserved)
 	s.raiseBasesFromLoans()
+	s.followReserves()
 	// The entry that takes headroom away lowers the offers too. If the leader did so afterwards, and died
 	// first, its successor would renew the old offers under a cap that was reported saved.
 	fitOffers(s.Enclaves, s.Headroom())

@@ -23,6 +23,7 @@ type floorSums struct {
 	overdrawn int         // how many of the machines were last seen to draw more than they were granted
 	aside     power.Watts // what those can draw beyond needed; see overdraws.go
 	untested  power.Watts // the same for those in quarantine; see quarantine.go
+	unkept    power.Watts // the part of untested that may be in no lease; see reserves.go
 	unheld    power.Watts // what both kinds can draw between reserved and needed
 
 	watched  int         // how many of the machines are only watched
@@ -38,13 +39,13 @@ func (f *floorSums) add(more floorSums) {
 	*f = floorSums{
 		f.reserved + more.reserved, f.needed + more.needed, f.asked + more.asked, f.found + more.found, f.unmade + more.unmade, f.putOff + more.putOff,
 		f.lowered + more.lowered, f.capacity + more.capacity,
-		f.overdrawn + more.overdrawn, f.aside + more.aside, f.untested + more.untested, f.unheld + more.unheld,
+		f.overdrawn + more.overdrawn, f.aside + more.aside, f.untested + more.untested, f.unkept + more.unkept, f.unheld + more.unheld,
 		f.watched + more.watched, f.uncapped + more.uncapped, f.wasWatched + more.wasWatched,
 	}
 }
 
 func (f floorSums) negated() floorSums {
-	return floorSums{-f.reserved, -f.needed, -f.asked, -f.found, -f.unmade, -f.putOff, -f.lowered, -f.capacity, -f.overdrawn, -f.aside, -f.untested, -f.unheld, -f.watched, -f.uncapped, -f.wasWatched}
+	return floorSums{-f.reserved, -f.needed, -f.asked, -f.found, -f.unmade, -f.putOff, -f.lowered, -f.capacity, -f.overdrawn, -f.aside, -f.untested, -f.unkept, -f.unheld, -f.watched, -f.uncapped, -f.wasWatched}
 }
 
 // budget is a limit, the floors under it, and the most that is held above those.
@@ -55,7 +56,11 @@ type budget struct {
 	joining power.Watts // what a site's joining halls may have beyond that
 }
 
-func (s *State) capBudget() budget { return budget{s.Ceiling(), s.floors, s.Held(), s.joining()} }
+func (s *State) capBudget() budget {
+	b := budget{s.Ceiling(), s.floors, s.Held(), s.joining()}
+	b.unkept += s.unkeptByHalls()
+	return b
+}
 
 func (c *Circuit) budget() budget { return budget{c.Ceiling(), c.floors, c.held, 0} }
 
@@ -144,12 +149,14 @@ type Line struct {
 	Held  power.Watts // the most that its nodes may still have above their floors
 }
 
-type leased interface{ offer() *power.Watts }
+type leased interface{ line() *Line }
 
-func (l *Line) offer() *power.Watts { return &l.Offer }
+func (l *Line) line() *Line { return l }
 
 // fitOffers lowers all offers in proportion if they exceed the headroom.
-func fitOffers[L leased](lines []L, headroom power.Watts) { ledger.ScaleAll(lines, L.offer, headroom) }
+func fitOffers[L leased](lines []L, headroom power.Watts) {
+	ledger.ScaleAll(lines, func(l L) *power.Watts { return &l.line().Offer }, headroom)
+}
 
 // underFloors refuses a named limit, or the cap if name is empty.
 func (s *State) underFloors(name string, limit, floors, loads power.Watts) *Refusal {

@@ -83,6 +83,7 @@ func (s *State) enterFormat6() {
 // enterFormat7 does the same for format 7.
 func (s *State) enterFormat7() {
 	s.findUnlimited()
+	s.keepAllReserves()
 	s.findLongestWrites()
 }
 

@@ -13,11 +13,11 @@ type Draw struct {
 	OnceRaised power.Watts // likewise, once the floors that wait have risen
 }
 
-// mayDraw counts the range of a device in quarantine once: its manager keeps it inside the enclave's lease, as far as that goes.
+// mayDraw counts the range of a device in quarantine once: inside the enclave's lease as far as its manager keeps it, and otherwise beside.
 func (b budget) mayDraw() Draw {
 	distrusted := b.aside + b.untested
 	return Draw{
-		Now:        b.committed() + b.unheld + distrusted - min(b.untested, b.held),
+		Now:        b.committed() + b.unheld + distrusted - min(b.untested-b.unkept, b.held),
 		AfterCuts:  b.reserved + b.unheld + distrusted,
 		OnceRaised: b.needed + distrusted,
 	}
@@ -25,6 +25,7 @@ func (b budget) mayDraw() Draw {
 
 // mayDraw is the budget's, by the rules of the log's format. Before format 6, only AfterCuts counted a quarantine.
 func (s *State) mayDraw(b budget) Draw {
+	b.unkept = s.unkept(b)
 	draw := b.mayDraw()
 	if s.IsSite && b.distrusts() { // a hall's devices count from the base that was asked for
 		draw.AfterCuts = draw.OnceRaised
@@ -38,7 +39,7 @@ func (s *State) mayDraw(b budget) Draw {
 
 // withoutQuarantine leaves out the ranges that leases are to cover.
 func (b budget) withoutQuarantine() budget {
-	b.untested, b.unheld = 0, 0
+	b.untested, b.unkept, b.unheld = 0, 0, 0
 	return b
 }
 

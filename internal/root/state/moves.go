@@ -181,6 +181,7 @@ func (s *State) takeOut(nodes []*Node) {
 	left := map[string]bool{}
 	for _, n := range nodes {
 		s.touch(n)
+		s.takeReserveBack(n, max(n.Kept, n.ManagersReserve()))
 		s.Enclave(n.Enclave).leaveParts(n)
 		left[n.Enclave], n.Enclave = true, ""
 	}

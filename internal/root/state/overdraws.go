@@ -73,7 +73,7 @@ func (s *State) recordOverdraws(overdraws []Overdraw) {
 			if changed {
 				s.touch(n)
 			}
-			if changed && n.ManagersReserve() > 0 && s.Format() >= Format6 { // the next offer has watts that only this roster keeps from other nodes
+			if changed && n.ManagersReserve() > 0 && s.Format() == Format6 { // as followReserves does since
 				s.Enclave(n.Enclave).Wired = s.Revision
 			}
 		}
@@ -106,7 +106,7 @@ func (s *State) setOverdraw(n *Node, draw power.Watts) {
 	sums := n.sums()
 	more := floorSums{capacity: sums.capacity - n.counted.capacity, overdrawn: sums.overdrawn - n.counted.overdrawn, aside: sums.aside - n.counted.aside}
 	more.uncapped, more.untested = sums.uncapped-n.counted.uncapped, sums.untested-n.counted.untested
-	more.unheld = sums.unheld - n.counted.unheld
+	more.unheld, more.unkept = sums.unheld-n.counted.unheld, sums.unkept-n.counted.unkept
 	n.counted.add(more)
 	s.floors.add(more)
 	for c := range n.Circuit.Outward() {

@@ -50,7 +50,7 @@ func (f floorSums) withTrial(n *Node) floorSums {
 	if all > 0 {
 		f.untested = min(all, max(n.Range().Max-f.needed, 0))
 	}
-	f.aside += all - f.untested
+	f.aside, f.unkept = f.aside+all-f.untested, max(f.untested-n.Kept, 0)
 	if n.OnTrial || n.Overdraw != 0 {
 		f.unheld = f.needed - f.reserved
 	}
@@ -89,6 +89,7 @@ func (s *State) setTrial(n *Node, on bool) {
 	if n.OnTrial, n.Testing, n.Cleared = on, false, false; on {
 		s.onTrial[n.Name] = n
 	} else {
+		n.Kept = 0
 		delete(s.onTrial, n.Name)
 	}
 	s.setOverdraw(n, n.Overdraw) // to keep the totals

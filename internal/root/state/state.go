@@ -223,6 +223,7 @@ type Node struct {
 	Overdraw     power.Watts `cbor:",omitempty"`            // what it drew when last seen above its grant, until it is seen within one
 	Unlimited    power.Watts `cbor:",omitempty" format:"7"` // the most that it can draw, while it may have no limit; see unlimited.go
 	OnTrial      bool        `cbor:",omitempty" format:"5"` // it is in quarantine; see quarantine.go
+	Kept         power.Watts `cbor:",omitempty" format:"7"` // what its manager is known to keep for that; see reserves.go
 	OwnID        bool        `cbor:",omitempty" format:"6"` // its agent made its ID up, so each new run has another, with no reboot
 	Testing      bool        `cbor:",omitempty" format:"6"` // an operator wants its device tested
 	OddTest      bool        `cbor:",omitempty" format:"6"` // flips with each new test, so that a manager tells it from the last

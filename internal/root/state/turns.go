@@ -131,5 +131,5 @@ func (s *State) awaitsLowerFloors(floors floorSums, limit power.Watts) bool {
 // hasRoom reports whether the floors that were asked for, less the later ones, can be reserved now under
 // a limit, which is b's or an earlier one. All of them must fit b's once the cuts are made, beside the devices that may ignore theirs.
 func (s *State) hasRoom(b budget, limit, later power.Watts) bool {
-	return b.mayDraw().OnceRaised <= b.limit && b.withoutQuarantine().mayDraw().OnceRaised-b.putOff-later+b.held <= limit
+	return b.mayDraw().OnceRaised <= b.limit && b.withoutQuarantine().mayDraw().OnceRaised-b.putOff-later+b.held+s.unkept(b) <= limit
 }

@@ -42,6 +42,8 @@ type Update struct {
 	Trials []Trial       `cbor:",omitempty" format:"5"`
 	Hangs  []Hang        `cbor:",omitempty" format:"5"`
 
+	Keepings []Keeping `cbor:",omitempty" format:"7"`
+
 	Misdated uint64 `cbor:",omitempty" format:"5"` // as in Machine
 
 	HasReal bool `cbor:",omitempty" format:"6"` // as in Machine, by the word of the site or of a hall
@@ -69,13 +71,14 @@ type Progress struct {
 // Empty reports whether the update has nothing but leases.
 func (u *Update) Empty() bool {
 	items := len(u.Counted) + len(u.Assignments) + len(u.Progress) + len(u.Heard) + len(u.Overheard) + len(u.KeysUnused) + len(u.Handovers) + len(u.Overdraws) + len(u.Strays) + len(u.Moves)
-	return items+len(u.Fallen)+len(u.Trials)+len(u.Hangs)+len(u.Watching.Draws) == 0 && u.Feed == 0 && u.Quiet == 0 && !u.Proves && u.Ramped == 0 && len(u.Halls)+len(u.HallLoads) == 0 && u.Tie == nil && u.Misdated == 0 && !u.HasReal
+	return items+len(u.Fallen)+len(u.Trials)+len(u.Keepings)+len(u.Hangs)+len(u.Watching.Draws) == 0 && u.Feed == 0 && u.Quiet == 0 && !u.Proves && u.Ramped == 0 && len(u.Halls)+len(u.HallLoads) == 0 && u.Tie == nil && u.Misdated == 0 && !u.HasReal
 }
 
 func (s *State) update(u *Update) {
 	s.hearHalls(u.Halls)
 	s.hearHallLoads(u.HallLoads)
 	s.setLeases(u.Leases, u.PartLeases, s.headroom)
+	s.recordKeepings(u.Keepings)
 	s.lendFreedBases(u.Halls)
 	s.Unproven, s.Allowance = u.Unproven, u.Allowance
 	s.noteRampCounts(u.Counted)

@@ -119,6 +119,7 @@ func (c *checker) check() {
 	c.changed = false
 	for _, l := range c.limits {
 		l.settings, l.bounds, l.stuck = 0, 0, 0
+		l.reserve, l.ranges = 0, 0
 		clear(l.above)
 	}
 	for i := range c.nodes {
@@ -137,6 +138,7 @@ func (c *checker) check() {
 		c.checkReserve(n, most, reserved, own)
 		c.checkEnforced(n, most, own)
 		c.checkEnclave(n, most, reserved, own)
+		c.countReserve(n, most, reserved)
 		if c.now < n.outdated {
 			own = nil // its grants may be in no ledger
 		}
@@ -157,6 +159,7 @@ func (c *checker) check() {
 		if excess := c.excess(l); excess != "" {
 			c.fail("cap", "under %s, %s: %s", l, excess, c.potentials())
 		}
+		c.checkReserves(l)
 	}
 	c.checkCeiling()
 }

@@ -29,6 +29,7 @@ type watchedLimit struct {
 	// What its nodes may have, which each step adds up anew.
 	settings, bounds power.Watts
 	stuck            power.Watts            // what silent nodes have above their reserved floors
+	reserve, ranges  power.Watts            // what stuck devices in quarantine may draw beyond their bounds, and all in quarantine beyond their reserved floors
 	above            map[string]power.Watts // their floors, by enclave
 }
 

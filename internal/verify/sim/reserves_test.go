@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -78,5 +79,82 @@ func TestNoRaiseBorrowsAQuarantinesReserve(t *testing.T) {
 				})
 			})
 		}
+	}
+}
+
+// newReserveScript has n1 stuck and idle, and all others busy, under a cap or a circuit that leaves that much above the floors.
+func newReserveScript(t *testing.T, device string, limit state.Request) *script {
+	t.Helper()
+	sheet, _ := datasheet.Named(device)
+	s := newScriptOn(t, sheet, 3, ample)
+	s.enforce(limit)
+	s.disobey(s.node(1))
+	s.wait(15 * time.Second)
+	s.setDemand(s.node(1), lowest)
+	s.wait(30 * time.Second)
+	return s
+}
+
+func TestAQuarantinesReserveFollowsItsNode(t *testing.T) {
+	const room = 4000
+	changes := map[string][]state.Request{
+		"a move":    {moveOf("n1", "e002"), moveOf("n1", "e001")},
+		"a split":   {moveOf("n1", "e003"), moveOf("n1", "e001")},
+		"a removal": {{Kind: state.RemoveNodes, Nodes: "n1"}, {Kind: state.AddNodes, Nodes: "n1", To: "e002"}},
+	}
+	for _, device := range []string{"bmc", "inband"} {
+		for under, limit := range map[string]state.Request{"cap": capOf(room), "circuit": rack("n[1-4]", 4, room)} {
+			for name, requests := range changes {
+				t.Run(device+"/"+under+"/"+name, func(t *testing.T) {
+					s := newReserveScript(t, device, limit)
+					watch := func(seconds float64) {
+						s.watchUntil(s.seconds()+seconds, func() {
+							if highest+s.node(2).bound()+s.node(3).bound()+s.node(4).bound() > 4*lowest+room {
+								t.Fatal(s.potentials())
+							}
+						})
+					}
+					for _, late := range []wire.Kind{wire.KindRoster, wire.KindOffer} {
+						for _, r := range requests {
+							where := func() string { return cmp.Or(s.log.state.Node("n1"), &state.Node{}).Enclave }
+							before := where()
+							lift := s.lose(func(from, to *process, m wire.Message) bool {
+								return traffic(nil, nil, late)(from, to, m) && where() != before
+							})
+							s.ask(r)
+							watch(2)
+							lift()
+							if watch(6); where() == before {
+								t.Fatalf("n1 is still in %q", before)
+							}
+						}
+					}
+				})
+			}
+		}
+	}
+}
+
+func TestAQuarantinesReserveIsNotCountedInAnotherEnclavesLease(t *testing.T) {
+	s := newReserveScript(t, "inband", capOf(4000))
+	s.holding = true
+	s.enforce(state.Request{Kind: state.SetHardware, Nodes: "n[3-4]", Hold: datasheet.KeepSetting.Spec()})
+	for _, m := range s.managers {
+		s.lasting(forGood, m.self().down())
+	}
+	s.wait(10 * time.Second)
+	kept := s.log.state.Held()
+	revision := s.save(capOf(kept + 1000))
+	if s.wait(10 * time.Second); kept < 1000 || s.log.state.Enforced(revision) {
+		t.Errorf("the cap is enforced with no room for the reserve beside the %v that others keep: %s", kept, s.potentials())
+	}
+}
+
+func TestALoweringTakesNothingFromAReserve(t *testing.T) {
+	s := newReserveScript(t, "inband", capOf(5000))
+	s.ask(capOf(2500))
+	s.until("the cap is saved", func() bool { return s.log.state.Cap == 4*lowest+2500 })
+	if own := s.log.state.Enclave("e001"); own.Offer < highest-lowest || own.Offer+s.log.state.Enclave("e002").Offer > 2500 {
+		t.Errorf("the entry that saves it leaves the enclave of the stuck device %v", own.Offer)
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 // features are what a mixed seed draws, each independently of the rest. A new feature of the product needs only a row here.
 var features = []feature{
+	{name: "idle quarantines", oneIn: 6, begin: (*storm).catchIdleDevices, events: quarantineActs, settle: (*storm).demandEndOfTrials},
 	{name: "circuits", oneIn: 3, layout: drawCircuits, prepare: (*storm).allowForCircuits, events: circuitActs},
 	{name: "holds", oneIn: 3, layout: drawHolds, prepare: (*storm).allowForHolds, events: []act{(*storm).hangNode, (*storm).hangNode, (*storm).setHold}},
 	{name: "changes of roots", oneIn: 3, alsoOfSite: true, layout: drawFiveRoots, begin: (*storm).keepResizing},
