@@ -19,11 +19,11 @@ func chillers(second int) float64 { return float64(10*kW + rise*power.Watts(seco
 func expectCover(t *testing.T, terms meter.Terms, values func(second int) []meter.Value) {
 	t.Helper()
 	believed := false
-	followEach(terms, values, func(second int, load power.Watts) {
+	_ = followEach(terms, values, func(second int, load power.Watts) {
 		if believed = believed || load < most; float64(load) < chillers(second+12) {
 			t.Errorf("at %d s the load is %v, and the chillers reach %v W", second, load, chillers(second+12))
 		}
-	})
+	}) // it may end in doubt
 	if !believed {
 		t.Error("the meter never counted")
 	}

@@ -38,14 +38,19 @@ func fullerProof(old, p state.LimitProof) state.LimitProof {
 	return p
 }
 
-func (c *contents) storedProofs() (stored []state.LimitProof) {
-	for key, value := range c.meta.from([]byte(proofPrefix)) {
-		if !bytes.HasPrefix(key, []byte(proofPrefix)) {
+func (c *contents) storedProofs() []state.LimitProof {
+	return storedUnder[state.LimitProof](c, proofPrefix)
+}
+
+// storedUnder returns the values in the table meta whose keys have a prefix.
+func storedUnder[T any](c *contents, prefix string) (stored []T) {
+	for key, data := range c.meta.from([]byte(prefix)) {
+		if !bytes.HasPrefix(key, []byte(prefix)) {
 			break
 		}
-		var p state.LimitProof
-		c.meta.read(key, value, &p)
-		stored = append(stored, p)
+		var value T
+		c.meta.read(key, data, &value)
+		stored = append(stored, value)
 	}
 	return stored
 }

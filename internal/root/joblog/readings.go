@@ -45,19 +45,7 @@ func (c *change) copySeries(prefix string, series *feedlog.Series, since int64) 
 }
 
 func (c *contents) storedReadings() feedlog.Copy {
-	return feedlog.Copy{Minutes: c.storedSeries(minutePrefix), Quarters: c.storedSeries(quarterPrefix)}
-}
-
-func (c *contents) storedSeries(prefix string) (stored []feedlog.Parts) {
-	for key, value := range c.meta.from([]byte(prefix)) {
-		if !bytes.HasPrefix(key, []byte(prefix)) {
-			break
-		}
-		var p feedlog.Parts
-		c.meta.read(key, value, &p)
-		stored = append(stored, p)
-	}
-	return stored
+	return feedlog.Copy{Minutes: storedUnder[feedlog.Parts](c, minutePrefix), Quarters: storedUnder[feedlog.Parts](c, quarterPrefix)}
 }
 
 // Readings returns what the other roots' files, and this one's, have of the meter's readings.
