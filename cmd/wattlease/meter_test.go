@@ -24,7 +24,7 @@ func serveMeter(t *testing.T, watts func() power.Watts) (url string) {
 		now := float64(time.Now().UnixMilli()) / 1000
 		result := fmt.Sprintf(`"resultType": "scalar", "result": [%.3f, "0"]`, now)
 		if r.FormValue("query") != "time()" {
-			result = fmt.Sprintf(`"resultType": "matrix", "result": [{"metric": {}, "values": [[%s, "%d.%d"]]}]`, r.FormValue("time"), watts(), polls.Add(1)%10)
+			result = fmt.Sprintf(`"resultType": "matrix", "result": [{"metric": {}, "values": [[%.3f, "%d.%d"]]}]`, now, watts(), polls.Add(1)%10)
 		}
 		fmt.Fprintf(w, `{"status": "success", "data": {%s}}`, result)
 	}))
