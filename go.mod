@@ -2,6 +2,9 @@ module wattlease
 
 go 1.26.0
 
+// Some BMCs have certificates with negative serial numbers.
+godebug x509negativeserial=1
+
 require (
 	github.com/NVIDIA/go-nvml v0.13.5-0
 	github.com/alecthomas/kong v1.17.0

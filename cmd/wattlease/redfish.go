@@ -1,10 +1,10 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"runtime"
 	"slices"
 	"strings"
@@ -82,6 +82,7 @@ func (c *nodeAgentCommand) driveBMCs(ctx context.Context, config *cluster.Config
 		return err
 	}
 	bmcs.Log = agents.Log
+	bmcs.Host, _, _ = net.SplitHostPort(c.Listen) // agents has checked it
 	rack, err := redfish.Open(bmcs)
 	if err != nil {
 		return err
@@ -126,7 +127,7 @@ type deviceRestoreCommand struct {
 	NoNotice bool   `help:"Do not tell the cluster first. It must already count the nodes as uncapped, or be gone."`
 }
 
-// roomWait covers an agent's start, an election, a lowering, and the slowest devices' settling.
+// roomWait covers an agent's start, an election, a lowering, and the usual devices' settling.
 const roomWait = 90 * time.Second
 
 // failedNodes is the exit of a command that has said what went wrong with each.
@@ -172,11 +173,16 @@ func (c *deviceRestoreCommand) giveNotice(ctx context.Context, file *redfish.Fil
 	if err != nil {
 		return fmt.Errorf("%w; if the cluster is gone, give --no-notice", err)
 	}
-	latest := slices.MaxFunc(targets, func(a, b *redfish.Target) int { return cmp.Compare(a.Late, b.Late) })
-	ctx, cancel := context.WithTimeout(ctx, max(roomWait, latest.Late+roomWait/3))
+	wait := roomWait
+	for _, t := range targets { // The agent waits for `settle` as it starts, and the other nodes' cuts take as long again.
+		sheet := config.Sheet(t.Name)
+		wait = max(wait, roomWait/3+max(t.Late, 2*(sheet.Write+sheet.Settle+sheet.Sample)))
+	}
+	ctx, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
 	fmt.Println("watching until the cluster has made room for all that these nodes can draw")
-	err = (&nodeAgentCommand{Listen: ":0"}).driveBMCs(ctx, config, targets, redfish.Config{State: file.State, Retired: done})
+	listen := net.JoinHostPort(redfish.LastHost(file.State, targets[0].Name), "0")
+	err = (&nodeAgentCommand{Listen: listen}).driveBMCs(ctx, config, targets, redfish.Config{State: file.State, Retired: done})
 	if errors.Is(err, redfish.ErrServed) {
 		err = fmt.Errorf("%w; add `retired: %q` to %s, and restart that agent", err, c.Nodes, c.Redfish)
 	}

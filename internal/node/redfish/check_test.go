@@ -1,8 +1,15 @@
 package redfish
 
 import (
+	"bytes"
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
 	"encoding/json"
 	"fmt"
+	"math/big"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -96,6 +103,9 @@ func TestCheckGivesATypeOrARemedy(t *testing.T) {
 		{"another's limit", twoBlades, Target{System: "B1"}, "offers no power limit"},
 		{"no such node", twoBlades, Target{System: "B2"}, "only B0, B1"},
 		{"named limits", twoBlades, Target{System: "B0", Limits: []string{"/redfish/v1/Chassis/{system}/Controls/Gpu"}, Rest: 300}, "400W-800W 6s [Gpu]"},
+		{"a limit of the processors", server("1", "/Chassis/1/Power", `{"PowerControl":[{"PhysicalContext":"CPUSubsystem","PowerCapacityWatts":900,"PowerLimit":{}}]}`), Target{}, "give rest"},
+		{"a blade's enclosure", server("1", "/Chassis/1", `{"ChassisType":"Sled"}`, "/Chassis/All/Power", oldPower(""),
+			"/Chassis/All", `{"ChassisType":"Enclosure","Power":{@"~/Chassis/All/Power"},"Links":{"ComputerSystems":[{@"~/Systems/1"}]}}`), Target{}, "offers no power limit"},
 		{"only parts", board, Target{}, "give rest"},
 		{"parts and the rest", board, Target{Rest: 1000}, "1.86kW-4.05kW 6s [TDPVolatile Total]"},
 		{"a vendor's range", server("1", "/Chassis/1/Power", oldPower(""), "/Chassis/1/Controls/Own",
@@ -121,6 +131,23 @@ func TestCheckGivesATypeOrARemedy(t *testing.T) {
 		if !strings.Contains(got, c.want) {
 			t.Errorf("%s: got %s, want %s", c.name, got, c.want)
 		}
+	}
+}
+
+func TestACertificateMayHaveANegativeSerialNumber(t *testing.T) {
+	served := httptest.NewUnstartedServer(server("1", "/Chassis/1/Power", oldPower("")))
+	key := must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))
+	template := &x509.Certificate{SerialNumber: big.NewInt(0x7abc1234)}
+	positive := must(x509.CreateCertificate(rand.Reader, template, template, key.Public(), key))
+	negative := bytes.Replace(positive, []byte{0x7a, 0xbc, 0x12, 0x34}, []byte{0xfa, 0xbc, 0x12, 0x34}, 1)
+	served.TLS = &tls.Config{Certificates: []tls.Certificate{{Certificate: [][]byte{negative}, PrivateKey: key, Leaf: template}}}
+	served.StartTLS()
+	defer served.Close()
+	unverified := must((&settings{Verify: new(false)}).trust(""))
+	target := Target{Access: bmc.Access{URL: served.URL, User: "u", PasswordFile: filepath.Join(t.TempDir(), "password"), TLS: unverified}}
+	must(0, os.WriteFile(target.Access.PasswordFile, []byte("p\n"), 0o600))
+	if f := Check(t.Context(), []*Target{&target}, "")[0]; f.Refusal != "" {
+		t.Error(f.Refusal)
 	}
 }
 

@@ -63,6 +63,7 @@ func newDriver(node Node, client *bmc.Client, shared *remote) (*driver, error) {
 	d.found.hardware = node.Sheet.Described(idOf(node.Name))
 	d.found.landed.Setting = device.Setting{Cap: node.Sheet.Min, Floor: node.Sheet.Min}
 	d.inherit(r)
+	d.record.Host = shared.rack.config.Host
 	if err := file.save(d.record); err != nil {
 		file.close()
 		return nil, err
@@ -175,7 +176,7 @@ func (d *driver) publish() {
 	// A node that the cluster may not count in full must be heard for a while, whatever its BMC does.
 	uncounted := d.unfounded || now() < d.ungovernedUntil
 	told := d.firstGrant != 0 && now().Sub(d.firstGrant) > absentAfter
-	silent := (told || !uncounted) && now().Sub(d.answered) > absentAfter
+	silent := (told || !uncounted) && d.view == nil && now().Sub(d.answered) > absentAfter
 	d.gone = d.gone || d.off || silent
 	if d.found.standing.Absent = d.gone; d.found.standing.Absent || d.found.life == 0 {
 		d.heard = now()

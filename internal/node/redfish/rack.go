@@ -32,6 +32,7 @@ const (
 // Config describes the BMCs of one process.
 type Config struct {
 	State string
+	Host  string // the part of the agents' address before the port
 	Nodes []Node
 	Log   *slog.Logger
 

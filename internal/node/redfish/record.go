@@ -30,6 +30,7 @@ const recordSize = 1024
 // only says whose the node is, and the BMC and the manager are asked for the rest.
 type record struct {
 	Boot       string
+	Host       string          // as in Config
 	Owned      bool            // this machine was the last to have grants for the node
 	Adopted    bool            // an operator has given it the node since
 	Setting    *device.Setting // the highest that may be in force; nil if the cluster may not count it
@@ -118,6 +119,15 @@ func loadOriginals(dir, node string) (o originals, err error) {
 func HasWritten(dir, node string) bool {
 	_, err := os.Stat(originalsPath(dir, node))
 	return !errors.Is(err, fs.ErrNotExist)
+}
+
+// LastHost returns the Host of a node's last agent on this machine. The roots take one at any other for a copy.
+func LastHost(dir, node string) string {
+	file, r, err := openRecord(dir, node)
+	if err == nil { // otherwise the next agent fails in the same way, and says why
+		file.close()
+	}
+	return r.Host
 }
 
 // syncing bounds the threads that wait for the disk when a whole hall is first written to.

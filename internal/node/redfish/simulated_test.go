@@ -45,6 +45,7 @@ type simulation struct {
 	node    device.Remote
 	log     lockedText
 	retired func(string, error) // as in Config
+	sample  time.Duration       // if it is slower than usual
 
 	life    int
 	absent  clock.Time  // when the node last was
@@ -84,10 +85,10 @@ func (s *simulation) stop() {
 func (s *simulation) start() {
 	s.stop()
 	sheet := datasheet.Sheet{Range: datasheet.Range{Min: boardMin, Max: boardMax}, Device: must(datasheet.Named("redfish")), Mode: datasheet.Enforce}
-	if s.retired != nil {
+	if sheet.Sample = max(sheet.Sample, s.sample); s.retired != nil {
 		sheet.Mode = datasheet.Watch
 	}
-	s.rack = must(Open(Config{Retired: s.retired, State: s.dir(), Nodes: []Node{{s.target, sheet}}, Log: slog.New(slog.NewTextHandler(&s.log, nil))}))
+	s.rack = must(Open(Config{Host: "192.0.2.7", Retired: s.retired, State: s.dir(), Nodes: []Node{{s.target, sheet}}, Log: slog.New(slog.NewTextHandler(&s.log, nil))}))
 	s.node, s.life, s.absent, s.changed = s.rack.devices[0].(device.Remote), 0, now(), now()
 }
 
@@ -364,6 +365,30 @@ func TestWaitingCallsDoNotSendARefusedPassword(t *testing.T) {
 		}
 		if calls.Wait(); s.refusals > 2 {
 			t.Errorf("%d wrong passwords were sent", s.refusals)
+		}
+	})
+}
+
+func TestASlowSensorIsNoAbsence(t *testing.T) {
+	simulate(t, func(s *simulation) {
+		s.sample = time.Minute
+		s.start()
+		s.cap(1500, 10*time.Second)
+		for range 8 { // A grant wakes the driver between two samples.
+			s.run(40 * time.Second)
+			s.node.(*remote).ring()
+		}
+		if s.life != 1 {
+			s.fail("it has had %d agents", s.life)
+		}
+	})
+}
+
+func TestANodesRecordHasTheHostOfItsLastAgent(t *testing.T) {
+	simulate(t, func(s *simulation) {
+		s.start()
+		if s.stop(); LastHost(s.dir(), "n1") != "192.0.2.7" {
+			t.Errorf("it has %q", LastHost(s.dir(), "n1"))
 		}
 	})
 }

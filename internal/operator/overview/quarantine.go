@@ -43,15 +43,15 @@ func captureTrials(s *state.State, strays []state.Stray) (t trials) {
 }
 
 func (s *Summary) warnOfTrials(w *warning.List) {
-	const reserved = "ignored their grants and are quarantined, so %v above the floors stays reserved, and a change that needs those watts waits. "
+	const reserved = ", so %v above the floors stays reserved, and a change that needs those watts waits. "
 	if !s.IsSite {
 		remedy := howToEndQuarantines
 		if slices.ContainsFunc(s.strays, func(stray state.Stray) bool { return stray.OnTrial }) {
 			remedy += ". No load can test a machine that gets no lease, such as a removed one"
 		}
-		w.About(s.trials.names, warning.DevicesOnTrial, "the devices "+reserved+remedy, s.trials.watts.Round())
+		w.About(s.trials.names, warning.DevicesOnTrial, "the devices ignored their grants and are quarantined"+reserved+remedy, s.trials.watts.Round())
 	} else if len(s.trials.names) > 0 {
-		w.Add(warning.DevicesOnTrial, "devices in %s "+reserved+"`wattlease status` there names them", briefList(s.trials.names), s.trials.watts.Round())
+		w.Add(warning.DevicesOnTrial, "devices in %s are quarantined, or have yet to show a limit"+reserved+"`wattlease status` there names them", briefList(s.trials.names), s.trials.watts.Round())
 	}
 }
 

@@ -191,6 +191,7 @@ func (s *State) planOn(nodes []*Node, r *Request) (func(), *Refusal) {
 			n.WasDown = n.Down
 			n.Home, n.Down = "", false
 			if n.member() { // it had not left yet
+				s.expectBoot(n)
 				s.setTarget(n, m.To)
 				continue
 			}

@@ -88,10 +88,19 @@ func (s *State) followLimit(n *Node) {
 
 // unlimitedOf returns the Unlimited that a node's machine takes along when it loses the node's lease.
 func (s *State) unlimitedOf(n *Node, isDown bool) power.Watts {
-	if s.Format() >= Format7 && (n.WasWatched || isDown && s.isBehindBMC(n)) {
+	if s.Format() >= Format7 && (n.WasWatched || n.watched() || isDown && s.isBehindBMC(n)) {
 		return max(n.Unlimited, s.mostDrawn(n.Name, n.Hardware))
 	}
 	return n.Unlimited
+}
+
+// expectBoot takes a node that is switched on before it has left. It may be powered before its machine is forgotten.
+func (s *State) expectBoot(n *Node) {
+	if unlimited := s.unlimitedOf(n, true); n.WasDown && unlimited > n.Unlimited {
+		n.Unlimited = unlimited
+		s.reserve(n, n.Reserved)
+		s.followLimit(n)
+	}
 }
 
 // unlimitedOfStray returns the Unlimited of a stray that has just been heard, given that of its earlier record.

@@ -124,6 +124,30 @@ func TestNodesAreNotSwitchedOnIfTheirRangesWouldNeverFit(t *testing.T) {
 	}
 }
 
+func TestAProvenLimitIsNotTrustedOnceItMayHaveBeenLost(t *testing.T) {
+	redfish, _ := datasheet.Named("redfish")
+	for how, lose := range map[string]func(asked){
+		"switched on before it has left": func(a asked) {
+			a.ask(Request{Kind: NodesOff, Nodes: "n001"}, "")
+			a.ask(Request{Kind: NodesOn, Nodes: "n001"}, "")
+		},
+		"removed, once an operator has allowed for lifting it": func(a asked) {
+			a.ask(Request{Kind: SetHardware, Nodes: "n001", Mode: "watch"}, "")
+			a.remove("n001")
+		},
+	} {
+		a := newAsked(t)
+		a.ask(Request{Kind: SetHardware, Nodes: "n001", Mode: "enforce", Device: &redfish}, "")
+		heard := guarded(datasheet.Enforce)
+		heard.Hardware.Timing = redfish.Timing
+		a.hear(heard)
+		a.confirm("n001")
+		a.wantCounted("once it has obeyed", 100)
+		lose(a)
+		a.wantCounted(how, 300)
+	}
+}
+
 func TestAnUpgradeFindsTheMachinesThatHaveNoLimit(t *testing.T) {
 	s := New()
 	genesis := Genesis{Epoch: 1, Limits: Limits{Min: 100, Max: 300}, Cap: power.Megawatt, Nodes: "n[001-512]"}

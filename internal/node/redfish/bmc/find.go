@@ -164,13 +164,17 @@ func (f *finder) takeNamed(paths []string, hosts int) {
 // search prefers one limit for the whole node. Failing that, it takes those of the parts.
 func (f *finder) search(hosts int) {
 	var whole, parts []*Limit
+	var all []chassis
 	for _, p := range f.members(serviceRoot + "Chassis") {
-		c := chassis{path: p}
-		if !f.get(p, &c) {
-			continue
+		if c := (chassis{path: p}); f.get(p, &c) {
+			all = append(all, c)
 		}
+	}
+	// A blade's own BMC lists one system, and may still show the enclosure that it shares with others.
+	isBlade := slices.ContainsFunc(all, func(c chassis) bool { return c.ChassisType == "Blade" || c.ChassisType == "Sled" })
+	for _, c := range all {
 		own := f.isOwn(&c, hosts)
-		if !own && hosts > 1 { // it may be another node's, or shared
+		if !own && hosts > 1 || isBlade && (c.ChassisType == "Enclosure" || c.ChassisType == "Rack") { // it may be another node's, or shared
 			continue
 		}
 		for _, l := range f.limitsOf(&c, own) {

@@ -3,6 +3,7 @@ package bmc
 import (
 	"cmp"
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -84,6 +85,7 @@ type control struct {
 type lenovoRange struct{ GuaranteedInWatts, CapacityMaxAC number }
 
 type powerControl struct {
+	PhysicalContext                        string
 	PowerConsumedWatts, PowerCapacityWatts number
 	PowerLimit                             *struct {
 		LimitInWatts, CorrectionInMs number
@@ -127,6 +129,9 @@ func (r *resource) kind() Kind {
 	return ""
 }
 
+// partContexts are those of a PowerControl that is not the whole node's. One that is may have nearly any other, such as Intake.
+var partContexts = []string{"CPU", "GPU", "Accelerator", "Memory"}
+
 // asControl puts each kind's fields in the places that a Control has them, and returns what the BMC does when it cannot meet the limit.
 func (r *resource) asControl() (c control, exception string) {
 	switch r.kind() {
@@ -134,6 +139,9 @@ func (r *resource) asControl() (c control, exception string) {
 		p := &r.PowerControl[0]
 		c = control{SetPoint: p.PowerLimit.LimitInWatts, AllowableMax: p.PowerCapacityWatts, Sensor: sensor{Reading: p.PowerConsumedWatts}}
 		c.ControlDelaySeconds, c.Oem.Lenovo = number{p.PowerLimit.CorrectionInMs.value / 1000, true}, p.Oem.Lenovo.PowerUtilization
+		if slices.Contains(partContexts, strings.TrimSuffix(p.PhysicalContext, "Subsystem")) {
+			c.PhysicalContext = p.PhysicalContext
+		}
 		return c, p.PowerLimit.LimitException
 	case EnvironmentMetrics:
 		c = *r.PowerLimitWatts
