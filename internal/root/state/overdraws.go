@@ -69,9 +69,13 @@ func (s *State) recordOverdraws(overdraws []Overdraw) {
 	for _, o := range overdraws {
 		if n := s.nodes[o.Node]; n != nil {
 			changed := (n.Overdraw == 0) != (o.Draw == 0)
+			n.Unlimited = max(n.Unlimited, s.drawnPastRange(o.Draw, n.Hardware))
 			s.setOverdraw(n, o.Draw)
 			if changed {
 				s.touch(n)
+			}
+			if changed && o.Draw == 0 {
+				s.followLimit(n)
 			}
 			if changed && n.ManagersReserve() > 0 && s.Format() == Format6 { // as followReserves does since
 				s.Enclave(n.Enclave).Wired = s.Revision
@@ -92,6 +96,7 @@ func (s *State) recordStrayOverdraws(overdraws []StrayOverdraw) {
 	for _, o := range overdraws {
 		if i := s.strayWithID(o.Node, o.ID); i >= 0 {
 			stray := s.dropStray(o.Node, i)
+			stray.Unlimited = max(stray.Unlimited, s.drawnPastRange(o.Draw, stray.Hardware))
 			if stray.amongReal, stray.Overdraw = s.HasReal, o.Draw; o.Draw == 0 && s.StrayAppliesLimits(stray) {
 				stray.Unlimited = 0
 			}

@@ -62,9 +62,9 @@ func (s *State) mostDrawn(name string, h *datasheet.Hardware) (most power.Watts)
 	return most
 }
 
-// appliesGrants reports whether the node's agent says that its grants limit the machine.
+// appliesGrants reports whether the node's agent says that its grants limit the machine, and no reading denies that.
 func (n *Node) appliesGrants() bool {
-	return n.Hardware != nil && (n.Hardware.Mode == datasheet.Enforce || !n.watched())
+	return n.Hardware != nil && n.Overdraw == 0 && (n.Hardware.Mode == datasheet.Enforce || !n.watched())
 }
 
 // isBehindBMC reports whether nothing puts the node at its floor when it boots. Beside real nodes, one that has no mode may be real too.
@@ -84,6 +84,14 @@ func (s *State) followLimit(n *Node) {
 		n.Unlimited = max(n.Unlimited, s.mostDrawn(n.Name, n.Hardware))
 		s.reserve(n, n.Reserved)
 	}
+}
+
+// drawnPastRange returns an overdraw that is sure to be above a machine's highest setting, as under a limit that no guard wrote, or else 0.
+func (s *State) drawnPastRange(overdraw power.Watts, h *datasheet.Hardware) power.Watts {
+	if s.Format() < Format7 || h == nil || h.LeastDrawn(overdraw) <= h.Max {
+		return 0
+	}
+	return min(overdraw, 2*h.Max) // any more is a broken sensor's
 }
 
 // unlimitedOf returns the Unlimited that a node's machine takes along when it loses the node's lease.

@@ -148,6 +148,19 @@ func TestAProvenLimitIsNotTrustedOnceItMayHaveBeenLost(t *testing.T) {
 	}
 }
 
+func TestAMachineThatDrawsMoreThanItsHighestSettingCountsAtThat(t *testing.T) {
+	a := newAsked(t)
+	a.hear(guarded(datasheet.Enforce))
+	for _, draw := range []power.Watts{450, 200} {
+		a.tell(Update{Overdraws: []Overdraw{{Node: "n001", Draw: draw}}})
+		a.confirm("n001")
+		a.wantCounted("while it is overdrawn", 450)
+	}
+	a.tell(Update{Overdraws: []Overdraw{{Node: "n001"}}})
+	a.confirm("n001")
+	a.wantCounted("once it obeys", 100)
+}
+
 func TestAnUpgradeFindsTheMachinesThatHaveNoLimit(t *testing.T) {
 	s := New()
 	genesis := Genesis{Epoch: 1, Limits: Limits{Min: 100, Max: 300}, Cap: power.Megawatt, Nodes: "n[001-512]"}
