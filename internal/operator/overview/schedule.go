@@ -180,11 +180,11 @@ func (s *Summary) warnOfSchedule(w *warning.List) {
 	if s.stalled {
 		w.Add(warning.LeasesStopped, "a limit or a load's fallback is due, and the roots cannot write it to their log, so they renew no lease and all nodes fall to their floors: check the roots' disks")
 	}
-	name, limit, loads := s.Tightest()
-	fitsNow := s.Floors <= s.Ceiling()
-	if over := s.Floors + loads - limit; over > 0 && fitsNow && !s.Recovering {
-		w.Add(warning.FloorsOverComingLimit, "the reserved floors, %v, and other loads of up to %v would pass %s, of %v, by %v: lower some floors, or power nodes down",
-			s.Floors, loads, cmp.Or(name, "the cap"), limit, over)
+	worst, floors := s.CapRoom(state.Worst), max(s.Floors, s.neededFloors())
+	fitsNow := floors <= s.Ceiling()
+	if over := -worst.Beside(floors); over > 0 && fitsNow && !s.Recovering {
+		w.Add(warning.FloorsOverComingLimit, "the floors, %v, and other loads of up to %v would pass %s, of %v, by %v: lower some floors, or power nodes down",
+			floors, worst.Loads, cmp.Or(worst.Name, "the cap"), worst.Limit, over)
 	}
 	for _, l := range sc.Loads {
 		switch {

@@ -98,7 +98,7 @@ func (s Stamp) Saved(revision uint64) bool {
 func (s Stamp) DescribeCap() api.Cap {
 	verdict := s.enforcement.With(state.Sighting{Excess: s.Excess, Mended: len(s.mended)})
 	c := api.Cap{
-		CapW: int64(s.Cap), EnforcedW: int64(verdict.Watts), Standing: api.Standing(verdict.Standing), FeedW: int64(s.Feed), LowestW: int64(s.neededFloors() + s.Schedule.LoadsUnderCap()),
+		CapW: int64(s.Cap), EnforcedW: int64(verdict.Watts), Standing: api.Standing(verdict.Standing), FeedW: int64(s.Feed), LowestW: int64(s.neededFloors() + s.CapRoom(state.Lasting).Loads),
 		Revision: s.Changed, Recovering: s.Recovering, Overdrawn: s.overdraws.Machines,
 		CeilingW: int64(s.Ceiling()), BindingLimit: s.BindingLimit(), LoadsW: int64(s.Schedule.Loaded),
 	}

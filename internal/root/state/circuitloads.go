@@ -84,15 +84,6 @@ func (sc *Schedule) LinesOn(circuit string) iter.Seq2[*CircuitLoad, bool] {
 	}
 }
 
-// LoadOn returns what meters take off a circuit's limits now, and at their fallbacks. It goes by the name, so it suits a circuit that is being made.
-func (sc *Schedule) LoadOn(circuit string) (now, most power.Watts) {
-	var present, worst Derating
-	for line, silent := range sc.LinesOn(circuit) {
-		present, worst = present.with(line, silent), worst.with(line, true)
-	}
-	return present.Load, worst.Load
-}
-
 // besideLoad says in a refusal for a circuit's floors that its figure includes a meter's load.
 func besideLoad(r *Refusal, load power.Watts) *Refusal {
 	if r != nil && r.Code == UnderFloors && load != 0 {

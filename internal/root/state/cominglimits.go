@@ -1,8 +1,6 @@
 package state
 
 import (
-	"slices"
-
 	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/wire"
 )
@@ -13,31 +11,80 @@ import (
 
 // mayBeBroken reports whether what no cut can take from under a limit, and all that its nodes with holds can have, come to more than it allows.
 func (s *State) mayBeBroken(l *NamedLimit) bool {
-	circuit, b := s.Circuit(l.Circuit), s.capBudget()
-	if circuit != nil {
-		b = circuit.budget()
-	}
+	circuit := s.Circuit(l.Circuit)
 	loads := s.RoomUnder(circuit, Worst).Loads
 	if s.Format() < Format7 {
 		if loads = 0; circuit == nil {
 			loads = s.Schedule.Loaded
 		}
 	}
-	var held power.Watts
-	if s.Format() >= Format6 {
-		held = s.mayDraw(b).OnceRaised - b.needed
+	kept := s.keptAboveFloors(circuit)
+	return kept > 0 && s.Needed(circuit)+kept+loads > l.Watts
+}
+
+// keptAboveFloors returns what the distrusted devices and the nodes with holds can have above their floors, in a circuit, or anywhere if that is nil.
+func (s *State) keptAboveFloors(circuit *Circuit) (kept power.Watts) {
+	isUnder := func(n *Node) bool { return circuit == nil || n.Circuit.within(circuit.Name) }
+	if b := s.budgetOf(circuit); s.Format() >= Format6 {
+		kept = s.mayDraw(b).OnceRaised - b.needed
 	}
 	for _, e := range s.Enclaves {
 		if e.Hall != nil && e.LongestHold() != 0 {
-			held += e.Overstays()[wire.Whole].Held
+			kept += e.Overstays()[wire.Whole].Held
 		}
 		for _, n := range e.Members {
-			if n.Hold() != 0 && (circuit == nil || slices.Contains(slices.Collect(n.Circuit.Outward()), circuit)) {
-				held += n.Widest()
+			switch {
+			case n.givenHold() == 0 && n.Hold() == 0 || !isUnder(n):
+			case n.Hardware == nil && s.Format() >= Format7: // it may be heard before the limit starts
+				kept += max(n.Sheet.Max-n.counted.needed-n.counted.aside, 0)
+			default:
+				kept += n.Widest()
 			}
 		}
 	}
-	return held > 0 && s.Needed(circuit)+held+loads > l.Watts
+	for _, n := range s.off { // in any order
+		if n.givenHold() != 0 && isUnder(n) && s.Format() >= Format7 {
+			kept += n.Sheet.Max
+		}
+	}
+	return kept
+}
+
+func (s *State) budgetOf(c *Circuit) budget {
+	if c == nil {
+		return s.capBudget()
+	}
+	return c.budget()
+}
+
+// checkLaterLimits refuses a rise that would take what a later limit needs for the nodes that may not follow it. Those
+// that are distrusted always have that room. Holds have it if the limit is called enforced on the strength of that.
+func (s *State) checkLaterLimits(total rise, inCircuits map[*Circuit]rise) *Refusal {
+	sc := &s.Schedule
+	for i := range sc.Limits {
+		l := &sc.Limits[i]
+		c, r := s.Circuit(l.Circuit), total
+		if l.Circuit != "" {
+			r = inCircuits[c]
+		}
+		if r.more.needed <= 0 || s.Format() < Format7 || s.Recovering || l.Ended(sc.Window) || l.Lowest(sc.Window) <= l.Watts {
+			continue
+		}
+		after, room := s.budgetOf(c), s.RoomUnder(c, Worst).Under(l.Watts)
+		after.add(r.more)
+		floors, kept := after.needed-max(r.freed, 0), after.untested
+		if after.overdrawn > 0 {
+			kept += after.aside
+		}
+		if holds := s.keptAboveFloors(c); holds > 0 && !s.mayBeBroken(l) {
+			kept = max(kept, holds+r.byHolds+r.more.aside+r.more.untested)
+		}
+		if room.Beside(floors) >= 0 && room.Beside(floors+kept) < 0 {
+			return refuse(UnderFloors, "limit %s, of %v, would not fit floors of %v beside the %v that quarantined devices and nodes with holds may keep above theirs; "+
+				"wait until it has ended, or raise it to %v", l.Name, l.Watts, floors, kept, floors+kept+room.Loads)
+		}
+	}
+	return nil
 }
 
 // startComingWaits gives the ordinary wait to each such change whose limit is now applied in full.

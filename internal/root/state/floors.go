@@ -75,6 +75,9 @@ func (g *growth) countAmended(n, amended *Node) {
 	if n.Hardware == nil { // no device would acknowledge it
 		r.freed = min(r.freed, 0)
 	}
+	if n.Hold() != 0 {
+		r.byHolds = amended.Range().Max - n.Range().Max - more.needed
+	}
 	g.add(n.Circuit, r)
 	g.shift = floorShift{g.shift.up || more.asked > 0, g.shift.down || more.asked < 0}
 }

@@ -13,11 +13,14 @@ type rise struct {
 	more      floorSums
 	freed     power.Watts // reserves that end once devices have taken the floors that it lowers
 	asksFloor bool        // it asks for the floor of a node that has none
+
+	// A node with a hold counts at its highest setting under a later limit. This is what that adds to the rise of its floor, or takes from it.
+	byHolds power.Watts
 }
 
 func (r rise) with(other rise) rise {
 	r.more.add(other.more)
-	return rise{r.more, r.freed + other.freed, r.asksFloor || other.asksFloor}
+	return rise{r.more, r.freed + other.freed, r.asksFloor || other.asksFloor, r.byHolds + other.byHolds}
 }
 
 // growth is what a request would do to the floors under all limits.
@@ -57,6 +60,9 @@ func (s *State) checkGrowth(g growth) *Refusal {
 		for c := range innermost.Outward() {
 			all[c] = all[c].with(r)
 		}
+	}
+	if refusal := s.checkLaterLimits(g.total, all); refusal != nil {
+		return refusal
 	}
 	maps.DeleteFunc(all, func(c *Circuit, r rise) bool { return s.checkRiseIn(c, r) == nil })
 	if len(all) == 0 {

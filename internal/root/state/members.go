@@ -53,10 +53,16 @@ func (s *State) countEntry(g *growth, n *Node) {
 	if !stray.Heard {                                                         // or adopt drops it
 		entered.Dormant = n.Dormant
 	}
-	g.add(n.Circuit, rise{
+	r := rise{
 		more:      floorSums{needed: max(n.reserveGoal()-stray.Floor, 0), asked: entered.TargetFloor(), found: entered.sums().found - stray.knownFloor()},
 		asksFloor: true,
-	})
+	}
+	if n.givenHold() != 0 {
+		if r.byHolds = -r.more.needed; s.off[n.Name] == nil { // one that is off counts already
+			r.byHolds += n.Sheet.Max
+		}
+	}
+	g.add(n.Circuit, r)
 }
 
 // enter makes a node a member of an enclave. Its floor is reserved once there is room.

@@ -28,23 +28,6 @@ func (s *State) LoweringTime(write time.Duration) time.Duration {
 	return max(loweringTime*time.Second, time.Second+2*write) + s.LongestSettle()
 }
 
-// LoadsUnderCap returns what a new cap must leave for the loads. A reader's load counts at its fallback,
-// which it goes to whenever its meter fails, and the floors could not then be held under that cap. So does a hall's sum, which may have one.
-func (sc *Schedule) LoadsUnderCap() power.Watts {
-	loads := sc.Loaded
-	for l := range sc.Counted() {
-		if _, ofHall := l.Hall(); l.Meter.ByReader || ofHall {
-			loads += l.WhenSilent() - l.Most(sc.Window)
-		}
-	}
-	return loads
-}
-
-// LowestLastingCap is LowestCap for a cap that must also fit once a meter has failed.
-func (s *State) LowestLastingCap() power.Watts {
-	return s.LowestCap() - s.Schedule.Loaded + s.Schedule.LoadsUnderCap()
-}
-
 // logReading records what the feed's own meter has read, unless the time is in doubt.
 func (s *State) logReading(r *Request) {
 	const slack = 5 // seconds by which the leader's own clock may be off

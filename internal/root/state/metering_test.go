@@ -47,8 +47,8 @@ func TestASteadyMeterMayReadNothing(t *testing.T) {
 }
 
 func TestASitesCapLeavesRoomForItsHallsFallbacks(t *testing.T) {
-	sc := Schedule{Loads: []Load{{Name: hallLoadPrefix + "east", Watts: 100, Fallback: 300}, {Name: "script", Watts: 10, Fallback: 50}}, Loaded: 110}
-	if loads := sc.LoadsUnderCap(); loads != 310 {
+	m := Machine{Schedule: Schedule{Loads: []Load{{Name: hallLoadPrefix + "east", Watts: 100, Fallback: 300}, {Name: "script", Watts: 10, Fallback: 50}}, Loaded: 110}}
+	if loads := m.CapRoom(Lasting).Loads; loads != 310 {
 		t.Errorf("a cap must leave %v", loads)
 	}
 }
@@ -61,8 +61,8 @@ func TestASitesMeterStandsForItsHallsLoads(t *testing.T) {
 			{Name: hallLoadPrefix + "east", Watts: 100, Fallback: 300}, {Name: "script", Watts: 10},
 		}
 		m.Schedule.sum()
-		if _, _, silent := m.Tightest(); m.Schedule.Loaded != want[0] || m.Schedule.LoadsUnderCap() != want[1] || silent != want[1] {
-			t.Errorf("the loads take %v, and at most %v or %v; want %v", m.Schedule.Loaded, m.Schedule.LoadsUnderCap(), silent, want)
+		if silent := m.CapRoom(Worst).Loads; m.Schedule.Loaded != want[0] || m.CapRoom(Lasting).Loads != want[1] || silent != want[1] {
+			t.Errorf("the loads take %v, and at most %v or %v; want %v", m.Schedule.Loaded, m.CapRoom(Lasting).Loads, silent, want)
 		}
 	}
 }

@@ -71,3 +71,44 @@ func TestAnAcceptedLossNamesNoCapWithoutRoomForAReadersFallback(t *testing.T) {
 		}
 	}
 }
+
+func TestNoFloorTakesWhatALaterLimitNeedsForNodesThatMayNotFollowIt(t *testing.T) {
+	for name, crowd := range map[string]func() asked{
+		"a hold": func() asked { return withKeptWatts(t) },
+		"an overdraw": func() asked {
+			a := newAsked(t)
+			a.hear(machine("n001", 7, 1, 100))
+			a.tell(Update{Overdraws: []Overdraw{{Node: "n001", Draw: 300}}})
+			return a
+		},
+	} {
+		t.Run(name, func(*testing.T) {
+			a := crowd()
+			a.ask(limitFor("dr", a.LowestCap()+250, 1000, 2000), "")
+			a.wantRefusal(Request{Kind: SetFloor, Nodes: "n002", Watts: 151}, UnderFloors, "limit dr")
+			a.wantRefusal(Request{Kind: AddNodes, Nodes: "m1"}, UnderFloors, "limit dr")
+			a.ask(Request{Kind: SetFloor, Nodes: "n002", Watts: 150}, "")
+			a.ask(Request{Kind: SetFloor, Nodes: "n001", Watts: 120}, "") // which counts at its highest setting anyway
+		})
+	}
+}
+
+func TestALaterLimitCountsTheHoldOfANodeThatIsOff(t *testing.T) {
+	a := withKeptWatts(t)
+	a.switchOff("n001")
+	a.wantOutcome(a.ask(limitFor("dr", a.LowestCap()+299, 1000, 2000), ""), underWay)
+	a.ask(Request{Kind: NodesOn, Nodes: "n001"}, "")
+}
+
+func TestARaiseWaitsForAsLongAsItWouldPassALaterLimit(t *testing.T) {
+	a := newAsked(t)
+	a.hear(machine("n001", 1, 1, 100), machine("n002", 2, 2, 100))
+	a.ask(Request{Kind: SetFloor, Nodes: "n001", Watts: 200}, "")
+	a.confirm("n001")
+	a.ask(limitFor("dr", a.LowestCap(), 1000, 2000), "")
+	a.ask(Request{Kind: SetFloor, Nodes: "n[001-002]", Watts: 150}, "")
+	a.remove("n001")
+	a.wantReserved("n002", 100)
+	a.ask(Request{Kind: RemoveLimit, Name: "dr", Now: secondsIn(1)}, "")
+	a.wantReserved("n002", 150)
+}

@@ -165,12 +165,6 @@ func (m *Machine) After(r *Request) *Machine {
 	return m
 }
 
-// Tightest returns the lowest limit that is or will be in effect, or "" and the cap, and what the loads take if every meter is silent.
-func (m *Machine) Tightest() (name string, limit, loads power.Watts) {
-	r := m.CapRoom(Worst)
-	return r.Name, r.Limit, r.Loads
-}
-
 func (s *State) planSchedule(r *Request) (func(), *Refusal) {
 	switch r.Kind {
 	case AddLimit:

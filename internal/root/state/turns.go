@@ -86,7 +86,7 @@ func (s *State) reserveFloors() {
 // turnsWithRoom returns the first turns, as far as the machine has room for them.
 func (s *State) turnsWithRoom() []*turn {
 	machine := s.capBudget()
-	if s.awaitsLowerFloors(s.floors, s.CapRoom(Worst).Beside(0)) {
+	if s.passesLaterLimit(s.floors, s.CapRoom(Worst).Beside(0)) {
 		return nil
 	}
 	var later power.Watts
@@ -116,16 +116,16 @@ func (s *State) circuitsHaveRoom(n *Node, later map[*Circuit]power.Watts) bool {
 		if s.Format() < Format7 {
 			room.Loads = 0
 		}
-		if s.awaitsLowerFloors(c.floors, room.Beside(0)) {
+		if s.passesLaterLimit(c.floors, room.Beside(0)) {
 			return false
 		}
 	}
 	return true
 }
 
-// awaitsLowerFloors reports whether raises pass a limit, which may be a later one, while other floors have yet to fall. A silent node's never does.
-func (s *State) awaitsLowerFloors(floors floorSums, limit power.Watts) bool {
-	return s.Format() >= Format5 && floors.needed > limit && floors.lowered > 0
+// passesLaterLimit reports whether raises pass a limit, which may be a later one. They then wait for other floors to fall, or for its end.
+func (s *State) passesLaterLimit(floors floorSums, limit power.Watts) bool {
+	return floors.needed > limit && (s.Format() >= Format7 || s.Format() >= Format5 && floors.lowered > 0)
 }
 
 // hasRoom reports whether the floors that were asked for, less the later ones, can be reserved now under
