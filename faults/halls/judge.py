@@ -135,7 +135,9 @@ class Record:
         if all(len(self.saved(name, call)) == 1 for name in CEILING):
             after = next((s for s in self.rows["sample"] if s["began"] > call["t"]), None)
             if after and all(self.saved(name, after) == self.saved(name, call) for name in CEILING):
-                self.demand("what is called enforced holds", sum(after["watts"][h] for h in self.members(after)) <= cap["ceiling_w"], call, f"{after['watts']} under {cap['ceiling_w']}")
+                fallen = max(cap.get("loads_w", 0) - sum(self.saved(name, call)[0] for name in ("load", *HALL_LOADS)), 0)  # The site has yet to free that.
+                holds = sum(after["watts"][h] for h in self.members(after)) <= cap["ceiling_w"] + fallen
+                self.demand("what is called enforced holds", holds, call, f"{after['watts']} under {cap['ceiling_w']}")
 
     def check_change(self, call):
         name, value = target(call)
