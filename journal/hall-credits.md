@@ -25,12 +25,19 @@ Beside 0.6.0 the old word stands for the credit. An old hall is told its credit 
 
 ## Costs
 
-- A rise comes off the hall's own nodes first, until the site has cut the loans. For that time it is counted twice.
-- Each change of a reading takes up to three entries at the site, and up to two more in the hall.
-- Under a saved limit that has no room for the loads, the hall pays the rest already, and the site counts them too.
+A rise comes off the hall's own nodes first, until the site has cut the loans. For that time it is counted twice. This is a simulated minute of two halls under 17.2 kW, with a new reading from 2.9 to 3.1 kW each second:
+
+| Devices | Unused watts, before and after | The site's entries | The hall's |
+|---|---|---|---|
+| `ideal` | 15 and 20 | 300 and 512 | 297 and 519 |
+| `bmc` | 57 and 136 | 263 and 405 | 308 and 434 |
+| `gpu` | 70 and 151 | 255 and 422 | 304 and 430 |
+
+Floors, caps and joinings were all enforced within 5 s beside that meter. So a credit falls at once, and is not held at its recent peak.
 
 ## Wrong guesses
 
 - I first let the loads into every sum of the hall's spare watts, also the one that turns a lowered base into a loan. A load that then fell made the loan grow, with no offer. One seed of 1,547 showed it. Now no reading changes a loan, and what the base cannot pay comes off the loan.
+- What a hall pays only because of a later limit was at first counted at the site too, for as long as that limit was saved. It is now `Paid`, and lent.
 - Rounding left 1 W of a short room for a hall that could have paid it.
 - The checker took five tries. What a hall may keep must be remembered for the time of a lowering, as bases, quarantines and links change.

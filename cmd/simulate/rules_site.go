@@ -12,7 +12,7 @@ var siteRules = []rule{
 	{"credit: it is held until the hall has saved a lower one", "root/hallloads.go", "ping.Credit.Version == c.Published.Version || isOld", "true || isOld"},
 	{"credit: what is held is not lent", "root/state/room.go", "max(watts, l.Credit.Held)", "watts"},
 	{"credit: it rises only into watts that nobody holds", "root/state/credits.go", " - max(draw.Now-draw.OnceRaised, 0)", " - 0*draw.Now"},
-	{"credit: it fits the limits that are saved for later", "root/hallloads.go", "s.RoomForHallsLoads(state.Worst)", "s.RoomForHallsLoads(state.Now)"},
+	{"credit: it fits the limits that are saved for later", "root/hallloads.go", "s.RoomForHallsLoads(when)", "s.RoomForHallsLoads(state.Now)"},
 	{"credit: a hall parts only once its nodes have made room for its loads", "root/state/leaving.go", " && loadsFit", " && (true || loadsFit)"},
 	{"a kept loan follows the site's newest offer through a change of the base", "root/offers/loan.go", "l.seen != 0 && l.sure.watts < l.newest.watts", "false"},
 	{"a hall's load is enforced only once its site has room", "root/state/readings.go", " && (!s.AwaitsRoomAtSite() || r.Revision <= s.Tie.RoomMade)", ""},

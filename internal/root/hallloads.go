@@ -24,17 +24,18 @@ func (l *leader) changedHallLoads(now clock.Time) (changed []state.HallLoads) {
 			changed = append(changed, state.HallLoads{Hall: hall})
 		}
 	}
-	var due map[*enclave]power.Watts
+	var due, fitsNow map[*enclave]power.Watts
 	for _, e := range l.enclaves {
 		saved, credit := s.Schedule.LoadsOf(e.Name), s.CreditOf(e.Name)
 		next := state.HallLoads{Hall: e.Name, Loads: e.loads(now)}
 		if s.Format() >= state.Format7 && !e.Hall.Outside() {
 			if due == nil && next.WhenSilent > 0 {
-				due = l.dueCredits(now, countedLoads)
+				due, fitsNow = l.dueCredits(now, countedLoads, state.Worst), l.dueCredits(now, countedLoads, state.Now)
 			}
 			next.Credit = e.nextCredit(credit, due[e])
+			next.Credit.Paid = max(fitsNow[e]-due[e], 0)
 		}
-		if next.Loads != saved || next.Credit != (state.CreditUpdate{Watts: credit.Published.Watts, Held: credit.Held}) || s.IsOutdated(credit) {
+		if next.Loads != saved || next.Credit != (state.CreditUpdate{Watts: credit.Published.Watts, Held: credit.Held, Paid: credit.Paid}) || s.IsOutdated(credit) {
 			changed = append(changed, next)
 		}
 	}
@@ -82,9 +83,9 @@ type creditClaim struct {
 	rest   power.Watts
 }
 
-// dueCredits divides the room above the bases among loads of some size. What a hall can pay itself is credited only as far as
-// it fits every saved limit and fallback, since the hall may be cut off when those come.
-func (l *leader) dueCredits(now clock.Time, size func(wire.Loads) power.Watts) map[*enclave]power.Watts {
+// dueCredits divides the room above the bases among loads of some size. What a hall can pay itself is credited only as far as it fits
+// with that outlook. A credit goes by the worst, since the hall may be cut off when a later limit or a fallback comes.
+func (l *leader) dueCredits(now clock.Time, size func(wire.Loads) power.Watts, when state.Outlook) map[*enclave]power.Watts {
 	s, due := l.state, map[*enclave]power.Watts{}
 	var claims []*creditClaim
 	for _, e := range l.enclaves {
@@ -116,7 +117,7 @@ func (l *leader) dueCredits(now clock.Time, size func(wire.Loads) power.Watts) m
 	}
 	meet(func(c *creditClaim) *power.Watts { return &c.kept }, power.Max)
 	meet(func(c *creditClaim) *power.Watts { return &c.needed }, s.RoomForHallsLoads(state.Now))
-	meet(func(c *creditClaim) *power.Watts { return &c.rest }, s.RoomForHallsLoads(state.Worst))
+	meet(func(c *creditClaim) *power.Watts { return &c.rest }, s.RoomForHallsLoads(when))
 	return due
 }
 
@@ -162,14 +163,14 @@ func (e *enclave) tellOfLoads(now clock.Time, ping *wire.HallPing, told *wire.Ce
 	credit, counted := s.CreditOf(e.Name).Published, ping.Loads.Counted
 	var due power.Watts
 	if ping.Loads.WhenSilent > 0 {
-		due = l.dueCredits(now, countedLoads)[e]
+		due = l.dueCredits(now, countedLoads, state.Worst)[e]
 	}
 	if e.unpayable(ping.Loads.WhenSilent) > 0 && !s.Schedule.MeterSeesHalls() && !e.Hall.Outside() {
 		told.Lowering = uint32(math.Ceil(s.LoweringTime(s.Slowest().Write).Seconds()))
 	}
 	if credit.IsKept() && ping.KeepsCredit {
 		if told.Credit, told.Unfit = credit, max(counted-due, 0); ping.Loads.WhenSilent > 0 {
-			told.Counts = l.dueCredits(now, silentLoads)[e]
+			told.Counts = l.dueCredits(now, silentLoads, state.Worst)[e]
 		}
 		return
 	}

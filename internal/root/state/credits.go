@@ -22,12 +22,16 @@ import (
 type LoadCredit struct {
 	Published wire.Credit
 	Held      power.Watts // the most that the hall may be counting on
+
+	// Paid is the part of the loads that has room now, but not under a later limit or fallback. The hall pays for it, so the site may lend that room.
+	Paid power.Watts `cbor:",omitempty"`
 }
 
 // CreditUpdate is what a site's leader wants of a credit.
 type CreditUpdate struct {
 	Watts power.Watts `cbor:",omitempty"` // a raise is made only as far as there is room
 	Held  power.Watts `cbor:",omitempty"` // by the hall's word
+	Paid  power.Watts `cbor:",omitempty"`
 }
 
 // CreditOf returns a site's record of a hall's credit. Its version is zero while a site that was upgraded has yet to publish one.
@@ -81,7 +85,7 @@ func (s *State) creditAfter(c LoadCredit, u CreditUpdate) LoadCredit {
 	if watts != c.Published.Watts || s.IsOutdated(c) {
 		c.Published = wire.Credit{Watts: watts, Version: s.FenceAt(s.Revision)}
 	}
-	c.Held = max(u.Held, watts)
+	c.Held, c.Paid = max(u.Held, watts), u.Paid
 	return c
 }
 

@@ -106,7 +106,7 @@ func (sc *Schedule) allTake(when Outlook) (sum power.Watts) {
 
 // takes returns what one load counts for.
 func (sc *Schedule) takes(l *Load, when Outlook) power.Watts {
-	watts := l.Most(sc.Window)
+	watts := l.Most(sc.Window) - l.Credit.Paid
 	if _, ofHall := l.Hall(); when == Worst || when == Lasting && (ofHall || l.Meter.ByReader) {
 		watts = l.WhenSilent()
 	}

@@ -45,6 +45,8 @@ type checker struct {
 	keysInDoubt     bool        // no admin has confirmed them since a recovery
 	lost            []uint64    // revisions of changes that restores have lost
 
+	regroupings map[uint64]clock.Time // when each was saved, by its revision
+
 	schedule watchedSchedule
 	met      metCeiling
 	changes  []*watchedChange // of nodes, since the last recovery
@@ -58,6 +60,7 @@ func newChecker(w *world) *checker {
 	c.holding = w.genesis.HasHolds()
 	c.around, c.schedule.loads = map[string][]*watchedLimit{}, map[string][]reading{}
 	c.limits, c.reserved = []*watchedLimit{{above: map[string]power.Watts{}}}, map[string]power.Watts{}
+	c.regroupings = map[uint64]clock.Time{}
 	for i, n := range w.nodes {
 		c.nodes[i] = watchedNode{node: n, heard: make([]clock.Time, len(w.everyone))}
 	}
@@ -88,6 +91,9 @@ func (c *checker) committed(command state.Command, result state.Result) {
 		for _, l := range c.limits {
 			c.excuseFound(l, command.Update)
 		}
+	}
+	if u := command.Update; u != nil && len(u.Moves) > 0 {
+		c.regroupings[s.Revision] = c.now
 	}
 	c.followLeaving(command.Update)
 	c.checkCircuitsKept()

@@ -94,11 +94,17 @@ func (c *checker) disorder(faulty *node) string {
 		return "a root has not caught up"
 	}
 	for _, n := range c.world.nodes {
-		if _, saved := n.reserve(s); saved != nil && (saved.Leaving != 0 || n.setting.Floor != saved.TargetFloor()) {
+		if _, saved := n.reserve(s); saved != nil && (saved.Leaving != 0 && !c.isRegrouping(saved) || n.setting.Floor != saved.TargetFloor()) {
 			return n.name + " has not finished a move or a change of floor"
 		}
 	}
 	return ""
+}
+
+// isRegrouping reports whether the roots have themselves just begun to move a node. That has the time of any other move, from its own start.
+func (c *checker) isRegrouping(n *state.Node) bool {
+	began, found := c.regroupings[n.Leaving]
+	return found && c.now.Sub(began) < reuseLimit+reuse.Delays(c.slowest())
 }
 
 // share is a registered node's watts above its floor.

@@ -216,6 +216,7 @@ func TestAHallIsCreditedOnlyWithWhatFitsALaterLimitOfItsSite(t *testing.T) {
 	s.save(state.Request{Kind: state.AddLimit, Name: "dr", Watts: 2*hallBase + 200, Times: &state.Times{From: s.log.state.Schedule.Now.Until + 60}})
 	s.enforceLoad(s.east, 700)
 	s.wait(time.Second)
+	s.reach(siteCap/2-350, siteCap/2-350) // no watt is unused meanwhile
 	s.lose(s.site.link(s.east))
 	s.until("east has made room for the rest", func() bool { return s.east.has(hallBase - 500) })
 }
