@@ -41,7 +41,7 @@ func TestOperating(t *testing.T) {
 				Setup: func(env *testscript.Env) error {
 					c = clustertest.Start(env.T().(testing.TB)) // no sooner, or all would run while their scripts wait for a turn
 					env.Vars = append(env.Vars, programEnv...)
-					env.Vars = append(env.Vars, "WATTLEASE_CLUSTER="+c.Config.Dir, "PROGRAM="+must(os.Executable()), "DATA3="+c.Roots[3].DataDir, "NASTY=<b>\x1b[2J\u009b\nforged\u202e")
+					env.Vars = append(env.Vars, "WATTLEASE_CLUSTER="+c.Config.Dir, "PROGRAM="+must(os.Executable()), "DATA1="+c.Roots[1].DataDir, "DATA3="+c.Roots[3].DataDir, "NASTY=<b>\x1b[2J\u009b\nforged\u202e")
 					return nil
 				},
 				Cmds: map[string]func(*testscript.TestScript, bool, []string){

@@ -74,6 +74,8 @@ type Table struct {
 	Mend func(cells []string) []string
 	// MayEnd, if set, says whether a row with too few cells lacks only empty ones at its end.
 	MayEnd func(cells []string) bool
+	// NoRowIsComment refuses a comment that has a cell for each column, since a first cell such as "# 12" looks like one.
+	NoRowIsComment bool
 
 	lines   *lines
 	above   []string // the lines above the header
@@ -182,6 +184,9 @@ func (t *Table) Rows(read func(cells []string) error) error {
 		}
 		t.Line = t.lines.taken + 1
 		if isComment(line) {
+			if t.NoRowIsComment && t.separator != ' ' && len(t.split(nil, line)) >= len(t.Names) {
+				return fmt.Errorf("line %d: this could be a comment or a row: delete it, or take the # off its start", t.Line)
+			}
 			t.lines.take(1)
 			continue
 		}

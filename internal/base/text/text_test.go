@@ -27,7 +27,7 @@ func TestPrintable(t *testing.T) {
 
 func TestANameStaysTextInASpreadsheet(t *testing.T) {
 	for name, want := range map[string]string{
-		"climate": "climate", "Ågren": "Ågren", "(total)": "'(total)", "marketing": "marketing", `a,"b"`: `"a,""b"""`, "a;=1": `"a;=1"`,
+		"climate": "climate", "Ågren": "Ågren", "(total)": "'(total)", "marketing": "marketing", `a,"b"`: `"a,""b"""`, "a;=1": `"a;'=1"`, "a;b": `"a;b"`,
 		"=1+1": "'=1+1", "+1": "'+1", "-1": "'-1", "@x": "'@x", "\u00a0=1": "'\u00a0=1", "007": "'007", "(5)": "'(5)", "TRUE": "'TRUE", "march1": "'march1",
 	} {
 		if got := Cell(name); got != want {

@@ -82,7 +82,7 @@ func readCircuits(file io.Reader) (circuitFile, error) {
 	if err := cmp.Or(r.findLimit(), r.checkNodesColumn()); err != nil {
 		return circuitFile{}, err
 	}
-	t.Mend, t.MayEnd = joinRanges, r.endsWithQuotedNodes
+	t.Mend, t.MayEnd, t.NoRowIsComment = joinRanges, r.endsWithQuotedNodes, true
 	err = cmp.Or(r.checkAbove(), t.Rows(r.read))
 	switch unread := len(r.circuits) == 0; {
 	case err != nil && unread && t.Assumed && 0 < len(lacking) && len(lacking) < len(columns):

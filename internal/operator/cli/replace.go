@@ -40,7 +40,7 @@ type replacement struct {
 func (cmd *RootReplace) Replace(ctx context.Context, id int, dir string) error {
 	cmd.Anonymous = true
 	return cmd.run(func(c *client.Client) error {
-		if err := canReplace(c.ProbeRoots(ctx, cmd.Timeout), id); err != nil {
+		if err := canReplace(c.ProbeRoots(ctx, cmd.Timeout), id, hasData(dir)); err != nil {
 			return err
 		}
 		done, err := setDataAside(dir, id, cmd.DryRun)
@@ -67,9 +67,16 @@ func cannotReplace(format string, args ...any) error {
 	return &exitError{exitRefused, fmt.Sprintf(format, args...)}
 }
 
-// canReplace wants a majority that works without the root. One of those has each saved change, even
+func hasData(dir string) bool {
+	return slices.ContainsFunc([]string{store.FileName, joblog.FileName}, func(name string) bool {
+		_, err := os.Lstat(filepath.Join(dir, name))
+		return !errors.Is(err, fs.ErrNotExist)
+	})
+}
+
+// canReplace wants a majority that works without the root, if that has data. One of those has each saved change, even
 // one that the lost root helped to save. It goes by what the roots say, since this machine's file may differ.
-func canReplace(probes []client.Probe, id int) error {
+func canReplace(probes []client.Probe, id int, hasData bool) error {
 	place := slices.IndexFunc(probes, func(p client.Probe) bool { return p.Root.ID == id })
 	if place < 0 {
 		return fmt.Errorf("there is no root %d; `wattlease root list` shows the roots", id)
@@ -85,9 +92,9 @@ func canReplace(probes []client.Probe, id int) error {
 			return cannotReplace("root %d counts %d roots, but this machine's cluster file lists %d; correct the file", health.Root, len(health.Roots), len(probes))
 		case api.FindRoot(health.Roots, id).State != api.RootMissing:
 			return cannotReplace("root %d is running, since root %d hears it; stop it first", id, health.Root)
-		case health.Ready && health.Copying:
+		case health.Ready && health.Copying && hasData:
 			return cannotReplace("root %d has yet to copy the records of jobs, so this one's may be the last copy of some; "+
-				"start this root as it is, and wait until `wattlease root list` has no such note. A root whose disk is empty needs no replacing: just start it", health.Root)
+				"start this root as it is, and wait until `wattlease root list` has no such note", health.Root)
 		case health.Ready:
 			ready[health.Root] = true
 		}
@@ -99,9 +106,9 @@ func canReplace(probes []client.Probe, id int) error {
 			delete(ready, probe.Root.ID)
 		}
 	}
-	if len(ready) <= voters/2 {
+	if len(ready) <= voters/2 && hasData {
 		return cannotReplace("only %d of %d roots have caught up and have a leader, so this one's data may be the last copy of a change; "+
-			"start it and the others as they are, and see what `wattlease root list` says. A root whose disk is empty needs no replacing: just start it", len(ready), voters)
+			"start it and the others as they are, and see what `wattlease root list` says", len(ready), voters)
 	}
 	return nil
 }

@@ -45,9 +45,12 @@ func TestRootIsReplacedOnlyBesideAWorkingMajority(t *testing.T) {
 		{seenByBoth(leader, follower, follower), "root 1 hears it"},
 		{seenByBoth(leader, follower, missing, follower, missing), "counts 5 roots"},
 	} {
-		if got := fmt.Sprint(canReplace(c.probes, 3)); !strings.Contains(got, c.want) {
+		if got := fmt.Sprint(canReplace(c.probes, 3, true)); !strings.Contains(got, c.want) {
 			t.Errorf("%+v gave %s, want %q", c.probes, got, c.want)
 		}
+	}
+	if err := canReplace(seenByBoth(recovering, recovering, missing), 3, false); err != nil {
+		t.Errorf("with no data to lose: %v", err)
 	}
 }
 

@@ -73,13 +73,23 @@ type stopVerdict struct {
 func (cmd *RootCanStop) Run(ctx context.Context) error {
 	cmd.Anonymous = true
 	return cmd.run(func(c *client.Client) error {
-		if err := canStop(c.ProbeRoots(ctx, cmd.Timeout), cmd.ID); err != nil {
+		if err := canStopAfter(func() []client.Probe { return c.ProbeRoots(ctx, cmd.Timeout) }, cmd.ID); err != nil {
 			return err
 		}
 		return show(&cmd.common, stopVerdict{cmd.ID, true}, func(p printer, v stopVerdict) {
 			p.linef("root %d may be stopped or rebooted now: the others are a majority", v.Root)
 		})
 	})
+}
+
+// canStopAfter asks again if another root has not answered. The rest answered before that wait, when they may not have missed it yet.
+func canStopAfter(probe func() []client.Probe, id int) error {
+	probes := probe()
+	err := canStop(probes, id)
+	if err == nil && slices.ContainsFunc(probes, func(p client.Probe) bool { return p.Root.ID != id && p.Health.Root == 0 }) {
+		return canStop(probe(), id)
+	}
+	return err
 }
 
 // canStop wants some root to be ready, and each that is to agree.

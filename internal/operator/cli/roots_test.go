@@ -51,3 +51,15 @@ func TestAnOddNumberOfRootsGetsAdvice(t *testing.T) {
 		}
 	}
 }
+
+func TestCanStopAsksAgainOnceARootHasNotAnswered(t *testing.T) {
+	const leader, follower = api.RootLeader, api.RootFollower
+	third := follower // as the others see it, in the second after it went silent
+	probe := func() []client.Probe {
+		defer func() { third = api.RootMissing }()
+		return []client.Probe{answerOf(1, leader, follower, third), answerOf(2, leader, follower, third), {Root: api.Root{ID: 3, State: api.RootMissing}}}
+	}
+	if err := canStopAfter(probe, 2); err == nil {
+		t.Error("root 2 may stop")
+	}
+}

@@ -185,7 +185,7 @@ func (c *Client) Roots(ctx context.Context, wait time.Duration) (roots []api.Roo
 	probes := c.ProbeRoots(ctx, wait)
 	for _, probe := range probes {
 		shutsItOut := func(p Probe) bool { return api.FindRoot(p.Health.Roots, probe.Root.ID).State == api.RootOtherVersion }
-		if probe.Root.State == api.RootFollower && slices.ContainsFunc(probes, shutsItOut) { // an older program cannot know
+		if probe.Root.State != api.RootMissing && slices.ContainsFunc(probes, shutsItOut) { // an older program cannot know
 			probe.Root.State, probe.Root.Note = api.RootOtherVersion, "it cannot read the others' log: upgrade and restart it"
 		}
 		roots = append(roots, probe.Root)

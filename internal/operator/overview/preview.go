@@ -151,28 +151,36 @@ func (s Stamp) liftsWithin(period calendar.Period) (moments []int64) {
 func compare(before, after *model, old, changed []power.Watts) *api.Preview {
 	preview := &api.Preview{CapW: int64(after.cap), CeilingW: int64(after.ceiling), FloorsW: int64(after.floors), Effects: []api.Effect{}}
 	preview.DrawBeforeW, preview.DrawAfterW = int64(before.outside), int64(after.outside)
-	effects := map[*state.Job]*api.Effect{}
+	effects := map[string]*api.Effect{} // by job, with "" for the idle nodes
+	add := func(j *state.Job, i int) {
+		var id, title string
+		if j != nil {
+			id, title = j.Name, j.Title
+		}
+		if effects[id] == nil {
+			effects[id] = &api.Effect{Job: id, Name: title, Priority: priorityOf(j).String()}
+		}
+		e := effects[id]
+		e.Nodes++
+		e.BeforeW += int64(old[i])
+		e.AfterW += int64(changed[i])
+	}
 	for i := range before.members {
 		if !before.members[i].Answering {
 			preview.Silent++
 		}
 		preview.FollowMS = max(preview.FollowMS, after.members[i].followTime().Milliseconds())
-		j := cmp.Or(after.members[i].job, before.members[i].job) // a job that starts or ends is listed too
-		e := effects[j]
-		if e == nil {
-			e = &api.Effect{Priority: priorityOf(j).String()}
-			effects[j] = e
-			if j != nil {
-				e.Job, e.Name = j.Name, j.Title
+		preview.DrawBeforeW += int64(old[i])
+		preview.DrawAfterW += int64(changed[i])
+		foremost := cmp.Or(after.members[i].job, before.members[i].job) // a job that starts or ends is listed too
+		add(foremost, i)
+		for _, j := range before.members[i].sharing { // each has the whole node's draw, as in its readings
+			if j.Name != foremost.Name {
+				add(j, i)
 			}
 		}
-		e.Nodes++
-		e.BeforeW += int64(old[i])
-		e.AfterW += int64(changed[i])
 	}
 	for _, e := range effects {
-		preview.DrawBeforeW += e.BeforeW
-		preview.DrawAfterW += e.AfterW
 		if max(e.AfterW-e.BeforeW, e.BeforeW-e.AfterW) >= visible*int64(e.Nodes) {
 			preview.Effects = append(preview.Effects, *e)
 		}

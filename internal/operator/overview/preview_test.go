@@ -155,3 +155,16 @@ func TestARampsCostComesWithABandThatFits(t *testing.T) {
 		t.Errorf("a ramp that costs nothing got %q", note)
 	}
 }
+
+func TestAPreviewNamesAJobThatIsForemostOnNoNode(t *testing.T) {
+	d := crowded("a", "b", "c")
+	older := &state.Job{Name: "older"}
+	for i := range 10 {
+		d.members[i].sharing = []*state.Job{older, d.members[i].job}
+	}
+	request := state.Request{Kind: state.SetCap, Watts: 45_000}
+	expectAfter(t, d, request, map[string]int64{"a": 15_000, "b": 15_000, "c": 15_000, "older": 15_000})
+	if p := d.Preview(&request, nil); p.DrawBeforeW > 60_000 {
+		t.Errorf("the draw before is %d W", p.DrawBeforeW)
+	}
+}

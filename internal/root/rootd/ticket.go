@@ -48,7 +48,32 @@ func (s *Server) openTicket() (ticket consensus.Ticket) {
 	var err error
 	if s.ticket, ticket, err = store.OpenTicket(s.config.Ticket); err != nil {
 		s.config.Log.Warn("no ticket can be kept, so every restart counts as a reboot; name a directory on a tmpfs in RUNTIME_DIRECTORY", "cause", err)
+		return ticket
 	}
+	if moved := s.config.takeLastTicket(); moved != (consensus.Ticket{}) {
+		ticket = moved
+		s.keepTicket(ticket)
+	}
+	return ticket
+}
+
+// takeLastTicket removes and returns the last process's ticket, if that was in another directory, as it is when
+// a root that ran by hand goes back to its unit. A note in the data directory says which. A failure only costs a comparison of logs.
+func (c Config) takeLastTicket() (ticket consensus.Ticket) {
+	note := filepath.Join(c.DataDir, "ticket-place")
+	last, _ := os.ReadFile(note)
+	if string(last) == c.Ticket {
+		return ticket
+	}
+	if filepath.Base(string(last)) == filepath.Base(c.Ticket) { // or the data directory is a copy
+		if file, found, err := store.OpenTicket(string(last)); err == nil {
+			if file.Set(consensus.Ticket{}) == nil {
+				ticket = found
+			}
+			_ = file.Close()
+		}
+	}
+	_ = os.WriteFile(note, []byte(c.Ticket), 0o600)
 	return ticket
 }
 
