@@ -1,8 +1,8 @@
 #!/usr/bin/env bash
-# A site and two halls of 0.5.0, in $FORMAT5, are upgraded one process at a time: hall a, then the site, then hall b. So each hall meets a site of the other version.
+# A site and two halls of 0.6.0, in $FORMAT6, are upgraded one process at a time: hall a, then the site, then hall b. So each hall meets a site of the other version.
 # Each hall has nodes with both kinds of hold, a job that the site's cap holds back, and one that draws a known 2.5kW a node.
 # Right: no lease ends, no busy node is at its floor, no hall falls to its base, and the settings fit the cap. The known jobs pay for all their time but that in which their agent was down.
-NEW=$WL WL=$FORMAT5; source "$(dirname "$0")/../lib/sitelib.sh"
+NEW=$WL WL=$FORMAT6; source "$(dirname "$0")/../lib/sitelib.sh"
 answer() { at "$1" status --json | jq -e '.answering == .nodes and all(.roots[]; .state == "leader" or .state == "follower")' >/dev/null; }
 manager() { bg "$1manager$3" "$WL" manager --cluster "$D/$1" --id "$3" --listen "$NET.${2}4:0"; }
 agents() {

@@ -1,8 +1,8 @@
 #!/bin/bash
-# As clone-shares-silent-originals-floor, but the eight machines ran 0.5.0 before they were upgraded. They are paused, and their clones start behind the same IP address.
+# As clone-shares-silent-originals-floor, but the eight machines ran 0.6.0 before they were upgraded. They are paused, and their clones start behind the same IP address.
 # Right (B1): both floors of each pair are reserved. Wrong: the settings are 149.6kW under an "enforced" 140kW. CONTROL=1 runs the new version from the start.
 . "$(dirname "$0")/../lib/lib.sh"
-first=$FORMAT5; [ -z "$CONTROL" ] || first=$WL
+first=$FORMAT6; [ -z "$CONTROL" ] || first=$WL
 run() { bg "$1" "$2" node --name 'n[01-08]' --listen "$NET.22:0" --demand 2.5kW; sleep 3; }
 CAP=140kW; roots; bg manager "$WL" manager --id 1 --listen "$NET.10:0"; agent 'n[09-64]'
 run originals "$first"; for _ in 1 2; do stop originals; run originals "$WL"; done

@@ -1,10 +1,10 @@
 #!/bin/bash
 # Needs root and nft. Eight machines are cut from all roots, but not from their manager. They are copied whole, as in copied-machine, and the copies start.
 # Right (B1, C24): both floors of each pair are reserved, `status` names them, and only one has a lease. Wrong: 129.5 kW for good under a cap of 120 that is "enforced".
-# HOW=paused also stops the originals for 4 s as the copies start. HOW=old gives all 16 agents of the last release ($FORMAT5). CONTROL=1 leaves the cut out.
+# HOW=paused also stops the originals for 4 s as the copies start. HOW=old gives all 16 agents of the last release ($FORMAT6). CONTROL=1 leaves the cut out.
 [ -n "$INSIDE" ] || INSIDE=1 exec unshare -n "$0"
 ip link set lo up; . "$(dirname "$0")/../lib/lib.sh"
-program=$WL; [ "$HOW" != old ] || program=$FORMAT5
+program=$WL; [ "$HOW" != old ] || program=$FORMAT6
 CAP=120kW; roots; bg manager "$WL" manager --id 1 --listen "$NET.10:0"; agent 'n[09-64]'
 bg originals "$program" node --name 'n[01-08]' --listen "$NET.22:0" --demand 2.5kW; pid=$!; sleep 3; cp -a "$D/dev" "$D/copies"; sleep 3
 [ -n "$CONTROL" ] || nft "table ip t { chain c { type filter hook input priority 0; ip saddr $NET.22 ip daddr $NET.1-$NET.3 drop; ip saddr $NET.1-$NET.3 ip daddr $NET.22 drop; }; }" || exit 2

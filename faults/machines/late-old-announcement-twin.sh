@@ -1,9 +1,9 @@
 #!/bin/bash
-# Eight agents of the last release ($FORMAT5) are replaced by new ones at another port. The old ones' last announcements reach the roots 2 s late, through a relay.
+# Eight agents of the last release ($FORMAT6) are replaced by new ones at another port. The old ones' last announcements reach the roots 2 s late, through a relay.
 # Right (C18: reordering costs only time): no machine but the 64 is counted. Wrong: eight twins that do not exist have 9.6 kW reserved for good.
 # CONTROL=1: the agents that are replaced are of this version.
 . "$(dirname "$0")/../lib/lib.sh"
-first=$FORMAT5; [ -z "$CONTROL" ] || first=$WL
+first=$FORMAT6; [ -z "$CONTROL" ] || first=$WL
 CAP=120kW; roots --enclave-size 64; bg manager "$WL" manager --id 1 --listen "$NET.10:0"; agent 'n[09-64]'; copy far; listed "$D/far" "$NET".3{1,2,3}
 bg relay python3 -c '
 import select, socket, sys, threading

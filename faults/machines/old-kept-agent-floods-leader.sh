@@ -1,10 +1,10 @@
 #!/bin/bash
-# During an upgrade, 16 agents of 0.5.0 that keep their settings are paused and taken for off. Then they resume.
+# During an upgrade, 16 agents of 0.6.0 that keep their settings are paused and taken for off. Then they resume.
 # Right: the cluster sends about as many datagrams as before. CONTROL=1 runs the new version on those nodes.
 # Wrong: the leader answers each announcement with a probe that says to fall, and an old agent answers each probe with an announcement, as fast as both can, for good.
 [ -n "$INSIDE" ] || INSIDE=1 exec unshare -n "$0"; ip link set lo up || exit 2
 source "$(dirname "$0")/../lib/lib.sh"
-program=$FORMAT5; [ -z "$CONTROL" ] || program=$WL
+program=$FORMAT6; [ -z "$CONTROL" ] || program=$WL
 sent() { awk '/^Udp: [0-9]/ { print $5 }' /proc/net/snmp; }
 rate() { local from; from=$(sent); sleep 3; echo $((($(sent) - from) / 3)); }
 CAP=198kW; roots --when-cut-off keep

@@ -2,7 +2,7 @@
 # The package is installed, so the timer runs the new connector, but the roots are still of the last release. Slurm shares nodes. A reconciliation must still end and start jobs.
 # The bug: the roots refused the whole list for its shares, until the upgrade reached the leader. CONTROL=1 gives out whole nodes.
 source "$(dirname "$0")/../lib/lib.sh"; source "$(dirname "$0")/../lib/queuelib.sh"
-WL=${FORMAT5:?names the last release} up
+WL=${FORMAT6:?names the last release} up
 mv "$D/bin/squeue" "$D/bin/squeue-plain"
 cat >"$D/bin/squeue" <<'SH'
 #!/usr/bin/env bash

@@ -183,9 +183,9 @@ func (m *HallOffer) fields(c *codec) {
 	number(c, &m.Declared)
 	c.flags(&m.Left, &m.Watched)
 	framed(c, &m.Offer)
-	m.age.note(c)
 	number(c, &m.Date)
 	c.watts(&m.From)
+	m.age.note(c)
 	c.watts(&m.Minimum)
 }
 

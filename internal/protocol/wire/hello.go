@@ -46,7 +46,7 @@ type Hello struct {
 	Millis int64 // the least that its last leader's clock for bills would now read, or 0
 
 	// A manager with many nodes has several loops. Each is a session of its own, and all fail together.
-	Process uint64 // random, and the same for all of them; 0 from a manager of 0.5.0
+	Process uint64 // random, and the same for all of them
 	Loop    uint8  // 0 for the first
 
 	age age
@@ -68,9 +68,9 @@ func (m *Hello) fields(c *codec) {
 	c.name(&m.Version)
 	number(c, &m.Rules)
 	m.Roots.fields(c)
-	m.age.note(c)
 	c.flags(&m.Long)
 	c.fill(m.Long)
+	m.age.note(c)
 	number(c, &m.Millis)
 	number(c, &m.Process)
 	number(c, &m.Loop)

@@ -35,7 +35,7 @@ func (m *RelayedAnnounce) fields(c *codec) {
 	m.Session.fields(c)
 	c.addr(&m.From)
 	if framed(c, &m.Announce); c.decoding { // the manager has written zeros for the fields that it lacked
-		m.Announce.age.tooOld = m.Announce.Clock == 0 && m.Announce.Rules == 0
+		m.Announce.age.tooOld = m.Announce.Rules == 0
 	}
 }
 

@@ -2,7 +2,7 @@ package wire
 
 // Rules is a version of what the roots may ask of a manager. A manager skips the messages and the fields that it
 // does not know, without a word. So it names its rules in each Hello, and the leader relies on it for nothing newer.
-// An agent names its own in each Announce and Report; one of 0.5.0 names none.
+// An agent names its own in each Announce and Report.
 type Rules uint8
 
 // The versions of the rules.

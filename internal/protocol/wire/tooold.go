@@ -2,7 +2,7 @@ package wire
 
 // OldestRelease is the oldest that may run beside this version. Earlier ones seal their messages alike,
 // but those that introduce a peer end before the fields that this release added.
-const OldestRelease = "0.5.0"
+const OldestRelease = "0.6.0"
 
 // age is part of each such message.
 type age struct{ tooOld bool }

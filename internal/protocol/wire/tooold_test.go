@@ -11,7 +11,7 @@ func TestOnlyAMessageThatEndsBeforeTheOldestReleasesFieldsIsTooOld(t *testing.T)
 			if err != nil {
 				break
 			}
-			if isOld := IsTooOld(read); isOld && cut < 2 || wasOld && !isOld {
+			if isOld := IsTooOld(read); isOld && cut < 1 || wasOld && !isOld {
 				t.Errorf("a %T without %d bytes is too old: %v", m, cut, isOld)
 			}
 			wasOld = IsTooOld(read)

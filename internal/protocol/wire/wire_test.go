@@ -72,9 +72,9 @@ func (f filler) fill(v reflect.Value) {
 	case *datasheet.Sheet: // no agent reports a hold
 		f.fillKind(v)
 		p.Hold, p.WritesPerMin = 0, 0
-	case *RelayedAnnounce: // one with neither field is from an agent that is too old
+	case *RelayedAnnounce: // one with no rules is from an agent that is too old
 		f.fillKind(v)
-		p.Announce.age.tooOld = p.Announce.Clock == 0 && p.Announce.Rules == 0
+		p.Announce.age.tooOld = p.Announce.Rules == 0
 	case *Member:
 		if f.fillKind(v); p.Hold == 0 {
 			p.Widest, p.Successor, p.Reserved = 0, 0, 0
