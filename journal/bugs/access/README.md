@@ -38,3 +38,18 @@
 - [A recovered token could leave the cluster with no admin](recovered-token-expires-last-admin.md)
 - [Expired tokens filled the list of 1,000](expired-tokens-fill-the-list.md)
 - [Revoking a lost circuit's keys did nothing until it was added again](lost-circuit-keeps-its-keys.md)
+- [An approval from before a revocation gave a session](approval-outlives-revocation.md)
+- [A BMC's password in the wrong place went to the log](bmc-password-in-the-log.md)
+- [A power cut emptied the files of `init` and `token create --out`](crash-loses-new-secrets.md)
+- [`logout` said "signed out" of a session that still worked](logout-ends-nothing.md)
+- [`meter check` used a person's session](meter-check-uses-a-session.md)
+- [The default claim for a name can be edited at some providers](name-claim-can-be-edited.md)
+- [One address could use up everybody's sign-ins](one-address-blocks-sign-in.md)
+- [Sign-in failed at providers that are terse, slow or busy](real-providers.md)
+- [A researcher was told that its own ended job did not exist](researcher-misses-own-jobs.md)
+- [A researcher could read the machine's draw, and count others' jobs](researcher-reads-the-machine.md)
+- [A researcher's denied reads left no trace](researchers-denials-go-unlogged.md)
+- [A viewer's command ran as admin](session-falls-back-to-admin.md)
+- [17 sign-outs ended a person's other session](sign-outs-end-another-session.md)
+- [An error in the file for sign-in gave its secret to anybody](slip-hands-out-client-secret.md)
+- [Revoking a token by its value published it](token-in-the-history.md)

@@ -163,3 +163,15 @@ Most of these entries patch the design of f1db4f7, in which every root worked ou
 - [Five scripts of bills failed on a crowded host](scripts-on-a-crowded-host.md)
 - [A share on a node outside its job was taken](share-outside-its-job.md)
 - [After a restore, a piece of a run took the nodes of the job's next run](piece-takes-later-nodes.md)
+- [An account could be spelt like a bill's total](account-poses-as-a-total.md)
+- [A pod that waited to be restarted ended at its last crash](crash-looper-ends-at-its-last-crash.md)
+- [A date for one node wiped what was measured on the others](crash-looper-wipes-measured-energy.md)
+- [Jobs past one day's room were in no bill](full-day-drops-bills.md)
+- [A late end notice left a job paying until the month's end](late-end-pays-until-the-months-end.md)
+- [A list of jobs with shares was refused well under the stated limit](list-with-shares-is-refused.md)
+- [A job's oldest shares were replaced by later ones](many-changes-bill-the-wrong-share.md)
+- [A month's end forgot runs before they were counted](months-end-forgets-uncounted-jobs.md)
+- [A restore of many jobs revived them again and again](restore-of-many-jobs-never-settles.md)
+- [Runs that were dated late, crowded out or in doubt skipped the month's end](runs-skip-the-months-end.md)
+- [A name could hold a formula where semicolons separate](semicolon-makes-a-formula.md)
+- [A slow epilog multiplied a job's share](slow-epilog-doubles-a-share.md)

@@ -92,3 +92,6 @@
 - [Quick swings took the feed over its cap](swings-pass-the-meter.md)
 - [A node behind a BMC counted at its floor until its agent was heard](unheard-bmc.md)
 - [Raises borrowed a quarantine's reserve](raises-borrow-a-quarantines-reserve.md)
+- [A rack of BMCs could pass its meter](gaps-in-samples-pass-a-racks-meter.md)
+- [An ended enclave's last seconds were booked on its namesake's circuits](reused-enclave-name-spoils-proof.md)
+- [`limit show` called a limit met while silent nodes passed it by 26%](silent-nodes-meet-a-limit-early.md)

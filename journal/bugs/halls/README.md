@@ -88,3 +88,12 @@
 - [A hall that had to wait deposed one leader of its site after another](waiting-hall-deposes-site-leaders.md)
 - [A hall's previews did not know that its loads count at the site](hall-load-unseen-by-previews.md)
 - [A hall's checks and previews did not know of its minimum](hall-minimum-unseen-by-job-check.md)
+- [Five checks of room each forgot a term](checks-of-room-forget-a-term.md)
+- [Floors, `node on` and a joining took the room of a hall's load](floors-take-the-room-of-a-halls-load.md)
+- [A hall's minimum gave way to a job's, and was scaled without its base](hall-minimums-are-not-kept.md)
+- [A hall's load was called enforced with no room for it](halls-load-enforced-with-no-room.md)
+- [A cut, an election or a lower base lent the room of a hall's load twice](halls-load-is-lent-twice.md)
+- [A leaving hall's load was lent out before its nodes had made room](leaving-halls-load-is-lent-too-soon.md)
+- [A lower base on a site in deficit left a loan for good](lower-base-leaves-a-loan-for-good.md)
+- [A restored site freed a base that silent nodes kept](restored-site-frees-a-kept-base.md)
+- [Two halls' loads on a full site were never enforced](two-halls-loads-are-never-enforced.md)

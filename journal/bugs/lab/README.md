@@ -36,3 +36,4 @@
 - [A supply on standby counted at its last reading](import-idle-supply-counts.md)
 - [A metered scenario began before its first cut had settled](metered-time-zero.md)
 - [A seed told removed roots to create a cluster](seed-tells-removed-roots-to-create.md)
+- [The lab fell behind 20,736 nodes, and its meter then lied](lab-fell-behind-a-campus.md)

@@ -44,3 +44,5 @@
 - [An agent dropped every cut to a `redfish` device](untimed-device-drops-cuts.md)
 - [Every cut of a `redfish` device counted as stuck](slow-cuts-count-as-stuck.md)
 - [A lowering beside a stream of new circuits floored every node](added-circuits-floor-keeping-nodes.md)
+- [A BMC node that heard no cut made a lowering late](deaf-bmc-delays-a-lowering.md)
+- [Floors rose into the room of a limit that was saved for later](floors-rise-past-a-later-limit.md)

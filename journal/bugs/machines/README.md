@@ -74,3 +74,51 @@
 - [A held node that kept rebooting at new addresses was stranded](third-reboot-strands-a-held-node.md)
 - [A circuit's lowest limit counted one rack's floors twice](second-floors-after-a-quick-power-cycle.md)
 - [A removed `redfish` machine stayed overdrawn for good](removed-redfish-stays-overdrawn.md)
+- [An added node lent its quarantine's reserve](added-node-lends-its-quarantines-reserve.md)
+- [`device adopt` lost watched nodes' own limits](adopt-loses-watched-nodes-own-limits.md)
+- [A limit of the processors, or of an enclosure, passed for the node's](another-limit-passes-for-the-nodes.md)
+- [A BMC node that was added with no mode counted at its floor](bmc-added-with-no-mode-counts-at-floor.md)
+- [A BMC's cached reading passed for an overdraw](cached-reading-is-an-overdraw.md)
+- [A phase on the processor pardoned GPUs behind a BMC](cpu-phase-pardons-gpus-on-a-bmc.md)
+- [A BMC node's first announcement freed its reserve](first-word-after-node-on-frees-the-reserve.md)
+- [Limits at their highest passed for an earlier agent](found-limits-delay-the-first-lowering.md)
+- [A BMC with no session to spare passed for a wrong password](full-bmc-passes-for-a-wrong-password.md)
+- [GPUs that a BMC hid while their node was off were never capped](hidden-gpus-pass-the-cap.md)
+- [A high floor passed a stuck device](high-floor-passes-a-stuck-device.md)
+- [An idle node with a dead sensor ended its quarantine](idle-node-with-a-dead-sensor-ends-its-quarantine.md)
+- [An interrupted timing left the node cut](interrupted-timing-leaves-the-node-cut.md)
+- [A write that showed late was sent twice, and held up every cut](late-write-is-sent-twice.md)
+- [A lost announcement hid an agent that had no mode](lost-announcement-hides-an-untold-agent.md)
+- [A lost GPU shifted a quarantine to another](lost-gpu-shifts-a-quarantine.md)
+- [A lower `max` shrank the reserve of a node that nothing capped](lower-max-shrinks-an-unheard-bmcs-reserve.md)
+- [A BMC's lower floor was freed though its draw ignored it](lowered-floor-frees-an-ignored-cut.md)
+- [A certificate with a negative serial number made its BMC unusable](negative-serial-locks-out-a-bmc.md)
+- [A BMC that refused the password was spoken for from memory](new-board-passes-the-cap.md)
+- [`node add` ignored a type that was written after the roots started](node-add-ignores-a-new-type.md)
+- [`node off` left a BMC's node quarantined](node-off-leaves-a-bmc-quarantined.md)
+- [`node on` of a BMC node never ended in a hall with a low base](node-on-never-ends-in-a-hall.md)
+- [`node on` of many BMC nodes floored a running job for good](node-on-of-bmcs-floors-a-running-job.md)
+- [A kept session outlived a change of account](old-session-outlives-its-account.md)
+- [A machine that drew more than its highest setting counted at that setting](overdraw-past-the-range.md)
+- [A power cycle passed an undecided test](power-cycle-passes-an-undecided-test.md)
+- [`device restore` waited in vain for a node that was off](powered-down-node-cannot-be-restored.md)
+- [A proven limit was trusted after it may have been lost](proven-limit-outlives-its-proof.md)
+- [A pulled blade could not be switched off](pulled-blade-cannot-be-off.md)
+- [A quarantine was counted in another enclave's lease](quarantine-is-counted-in-anothers-lease.md)
+- [Removing a node whose BMC had never answered freed its range](removing-an-unheard-bmc-frees-its-range.md)
+- [A restart spent the second try of a password](restart-spends-the-second-login.md)
+- [`device restore` was refused if the agent had listened on a second address](restore-from-a-second-address-is-refused.md)
+- [A retired node counted at its floor after `node off` and `node on`](retired-node-comes-back-at-its-floor.md)
+- [A retired node got back limits above its highest setting](retired-node-passes-its-highest-setting.md)
+- [A rising load passed a stuck device](rising-load-passes-a-stuck-device.md)
+- [Waiting calls sent a password that had been refused](shared-bmc-gets-too-many-wrong-passwords.md)
+- [A 401 with no body, or a 403, kept a dead session in use](short-401-ends-all-logins.md)
+- [An agent with no guard made its node count under its registered range](simulated-stand-in-counts-under-its-range.md)
+- [Slow BMCs missed a limit's start](slow-bmcs-miss-a-limits-start.md)
+- [A BMC with a `sample` of over 30 s passed for silent](slow-sample-passes-for-an-absence.md)
+- [A slow read of the system hid a power-off](slow-system-hides-a-power-off.md)
+- [A split borrowed a quarantine's reserve](split-borrows-a-quarantines-reserve.md)
+- [A watched node that was never heard counted at its floor once it was to enforce](unheard-watched-node-is-enforced-over.md)
+- [A session that ended unused passed for a wrong password](unused-session-passes-for-a-wrong-password.md)
+- [Watching ended a quarantine](watching-ends-a-quarantine.md)
+- [Writes that were answered with 202 floored all nodes](writes-answered-202-floor-all-nodes.md)

@@ -82,3 +82,7 @@
 - [A cluster file from long ago set the cap](old-file-sets-the-cap.md)
 - [A cut-off agent followed a rehearsal on a removed root's machine](rehearsal-on-a-removed-root.md)
 - [`restore` refused its backup's own cap, and `confirm` refused halfway](two-refusals-at-the-wrong-time.md)
+- [Roots rebuilt on their first day took the file's cap](first-days-rebuild-takes-the-files-cap.md)
+- [A restore ended a quarantine](restore-ends-a-quarantine.md)
+- [Rolled-back roots and a removed one leased an old cap](rollback-with-no-caches.md)
+- [A practice restore took agents unless it was marked](unmarked-rehearsal-takes-nodes.md)

@@ -68,3 +68,12 @@
 - [Roots took sound peers for a fork](sound-peers-taken-for-a-fork.md)
 - [Slow disks deposed the leader](slow-disks-depose-the-leader.md)
 - [A script counted a note as a lost change](note-counted-as-a-lost-change.md)
+- [A root that went back to its unit took itself for rebooted](back-to-the-unit-floors-all-nodes.md)
+- [`can-stop` said yes just after another root had gone silent](can-stop-counts-a-silent-root.md)
+- [The leader read an enclave's members while an entry changed them](detached-books-share-members.md)
+- [Floods of notices delay a lowering by up to a second (open)](floods-delay-lowerings.md)
+- [One foreign root kept three sound ones waiting](foreign-root-worse-than-a-dead-one.md)
+- [A full ext4 took the log's reserved blocks](full-ext4-frees-the-reserve.md)
+- [An old root that could not read the log was listed as recovering](old-root-is-listed-as-recovering.md)
+- [`root replace` refused the step that the manual gives](replace-refuses-an-empty-root.md)
+- [Two empty roots of four waited, where one empty and one dead went on](two-empty-roots-of-four-wait.md)

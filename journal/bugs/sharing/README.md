@@ -63,3 +63,4 @@
 - [A lowering took one part of a job to its floor](lowering-floors-one-part.md)
 - [A few late nodes had a large job cut](stragglers-collapse-a-job.md)
 - [On slow devices, rising jobs got their watts too late](band-swallows-probes.md)
+- [A slightly lower offer withdrew every raise that was still landing](raises-withdrawn-in-flight.md)

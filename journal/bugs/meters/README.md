@@ -1,0 +1,23 @@
+# Meters and their readers
+
+## All entries
+
+- [`meter check` understated one feed's overload](check-understates-overload.md)
+- [A dead PDU passed for a live feed through Prometheus](dead-pdu-in-prometheus.md)
+- [Two mistakes in a file of feeds went unnoticed](feeds-that-show-nothing.md)
+- [A value from before a silence was taken for new](frozen-after-a-silence.md)
+- [A hall's meter ignored a slower hall](halls-meter-ignores-a-slower-hall.md)
+- [An idle meter's margin counted as draw](idle-steady-meter.md)
+- [600 circuits locked up the site's Prometheus](many-meters-lock-up-prometheus.md)
+- [Thousands of PDUs used up the machine's ports](many-pdus-run-out-of-ports.md)
+- [A meter under its own nodes was believed](meter-under-its-nodes.md)
+- [Prometheus replayed old readings after its clock was set back](prometheus-set-back.md)
+- [A rack's proof kept its old other loads](racks-proof-keeps-old-loads.md)
+- [A raise left out the supplies' losses](raise-leaves-out-the-overhead.md)
+- [A renamed circuit lost its feeds](renamed-circuit.md)
+- [A restore forgot the meter's readings since the backup](restore-forgets-the-peak.md)
+- [A scrape was taken for a mean over the scrape interval](scrape-taken-for-a-mean.md)
+- [A second reader undid the wait after a brief loss of a feed](second-reader-undoes-a-loss.md)
+- [A site counted a hall's margin as draw](site-counts-a-halls-margin.md)
+- [A slow meter spoiled the proof of a limit that was kept](slow-meter-spoils-a-proof.md)
+- [A steady meter's repeat was dated late](steady-repeat-dated-late.md)
