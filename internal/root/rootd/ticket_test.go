@@ -33,7 +33,7 @@ func TestATicketFollowsItsRootToAnotherDirectoryAndWorksOnlyThere(t *testing.T) 
 	dataDir, want := t.TempDir(), consensus.Ticket{Saved: 7}
 	var places [2]string
 	for i := range places {
-		dir, err := os.MkdirTemp("/dev/shm", "")
+		dir, err := os.MkdirTemp("/dev/shm", "") //nolint:usetesting // a ticket must be on a tmpfs
 		if err != nil {
 			t.Skip("it needs a tmpfs:", err)
 		}
