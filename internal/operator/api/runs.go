@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"time"
+
+	"wattlease/internal/base/hostlist"
 )
 
 // The most that one DateRuns may hold.
@@ -32,6 +34,7 @@ type DatedRun struct {
 	Started   time.Time `json:"started"`
 	Ended     time.Time `json:"ended,omitzero" doc:"Left out if it had not ended by the end of the period"`
 	Suspended []Period  `json:"suspended,omitempty" doc:"All its suspensions within the period, in order"`
+	Unsure    string    `json:"unsure,omitempty" doc:"A hostlist: those of its nodes that it may have left or held otherwise by then. They are a gap for it, and for the jobs that share them"`
 }
 
 // Check returns what is wrong with the request's dates.
@@ -44,6 +47,9 @@ func (r *DateRuns) Check() error {
 		if err := run.checkShares(); err != nil {
 			return err
 		}
+		if err := run.checkUnsure(); err != nil {
+			return err
+		}
 		if !run.isInOrder(r.Period) {
 			return fmt.Errorf("the dates of job %q are out of order: its suspensions must follow each other within its run and the period, and nothing may be after until", run.ID)
 		}
@@ -54,6 +60,18 @@ func (r *DateRuns) Check() error {
 	}
 	if suspensions > MaxSuspensions {
 		return fmt.Errorf("the request has %d suspensions, and may have %d; send fewer runs at a time", suspensions, MaxSuspensions)
+	}
+	return nil
+}
+
+// checkUnsure also bounds the cost of that hostlist, by the job's own.
+func (r DatedRun) checkUnsure() error {
+	if r.Unsure == "" {
+		return nil
+	}
+	named, err := hostlist.Count(r.Unsure)
+	if has, _ := hostlist.Count(r.Nodes); err != nil || named > has {
+		return fmt.Errorf("the unsure nodes of job %q must be a hostlist of some of its nodes", r.ID)
 	}
 	return nil
 }

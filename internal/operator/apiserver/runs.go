@@ -29,6 +29,12 @@ func fillDates(in *api.DateRuns, r *state.Request) {
 			}
 			dates.Shares[i] = shares(run.Shares)
 		}
+		if run.Unsure != "" {
+			if dates.Unsure == nil {
+				dates.Unsure = map[int]string{}
+			}
+			dates.Unsure[i] = run.Unsure
+		}
 		dated := state.DatedRun{Started: run.Started.UnixMilli()}
 		if !run.Ended.IsZero() {
 			dated.Ended = run.Ended.UnixMilli()

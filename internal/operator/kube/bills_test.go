@@ -101,6 +101,13 @@ func TestBillsAreRightWhilePodsComeAndGo(t *testing.T) {
 			d.setDown(false)
 			return leader
 		},
+		"when the only connector is cut off and pods are deleted": func(d *day, leader *link) *link {
+			d.deletes, d.remembers = true, true
+			leader.cutOff()
+			d.pass(outage)
+			leader.cut.Store(false)
+			return leader
+		},
 		"when the roots are out of reach": func(d *day, leader *link) *link {
 			d.deletes = true
 			leader.rootless.Store(&errNoRoot)
@@ -209,13 +216,95 @@ func TestAJobThatWentOnElsewhereUnseenIsBilledThere(t *testing.T) {
 	})
 }
 
+func TestNobodyPaysForTheTimeInWhichAPodMayHaveGone(t *testing.T) {
+	for name, restarts := range map[string]bool{"a restart": true, "a cut": false} {
+		clustertest.VirtualSubtest(t, name, func(t *testing.T) {
+			s := newSite(t)
+			s.startNodes()
+			first := s.connect()
+			time.Sleep(time.Second)
+			goes, rest := s.start(runningPod("a", "x", "n002", 3)), []*corev1.Pod{s.start(runningPod("a", "x", "n001", 1)), s.start(runningPod("b", "y", "n002", 1))}
+			time.Sleep(20 * time.Second)
+			if first.cutOff(); restarts {
+				first.kill()
+			}
+			time.Sleep(30 * time.Second)
+			s.write(watch.Deleted, goes) // the server cannot replay it
+			time.Sleep(10 * time.Second)
+			if first.cut.Store(restarts); restarts {
+				s.connect()
+			}
+			time.Sleep(30 * time.Second)
+			for _, p := range rest {
+				s.write(watch.Modified, finished(p))
+			}
+			time.Sleep(4 * dateEvery)
+			usage, _ := s.cluster.Admin.Usage(s.Context(), api.UsageQuery{By: "account"})
+			owed := map[string]float64{"a": 90 + 50*0.75, "b": 50*0.25 + 40} // node-seconds
+			for _, row := range usage.Rows {
+				if paid := float64(*row.EnergyJ) / clustertest.Max; paid > owed[row.Name]+1 || paid+row.GapNodeS < owed[row.Name]-1 || row.GapNodeS > 55 {
+					t.Errorf("%s owes %v node-seconds, and pays %.1f with a gap of %.1f", row.Name, owed[row.Name], paid, row.GapNodeS)
+				}
+				delete(owed, row.Name)
+			}
+			if len(owed) > 0 {
+				t.Errorf("%v have no bills", owed)
+			}
+		})
+	}
+}
+
+func TestAJobThatAlsoWentOnInAnotherHallIsBilledWhereItRan(t *testing.T) {
+	clustertest.Virtual(t, func(t *testing.T) {
+		s := newSite(t)
+		s.startNodes()
+		first := s.connect()
+		time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(5500 * time.Millisecond)))
+		stays, moves := s.start(runningPod("a", "stays", "n001", 1)), s.start(runningPod("b", "moves", "n001", 1))
+		time.Sleep(20 * time.Second)
+		first.kill()
+		pods := []*corev1.Pod{stays, s.start(runningPod("b", "moves", "n002", 1))}
+		time.Sleep(4 * time.Second)
+		s.write(watch.Modified, finished(moves))
+		time.Sleep(4 * time.Second)
+		for i := range 300 {
+			pods = append(pods, s.start(runningPod("b", "moves", fmt.Sprint("other", i), 1)))
+		}
+		time.Sleep(22 * time.Second)
+		s.connect()
+		time.Sleep(20 * time.Second)
+		for _, p := range pods {
+			s.write(watch.Modified, finished(p))
+			time.Sleep(time.Microsecond) // the stand-in's watch holds only 100 events
+		}
+		time.Sleep(2 * dateEvery)
+		d := day{site: s, joules: map[string]float64{"a": (24/2 + 46) * clustertest.Max, "b": (24/2 + 50) * clustertest.Max}}
+		d.checkBills()
+	})
+}
+
+func TestAJobThatShrankUnseenGetsANoticeIfItsListIsRefused(t *testing.T) {
+	clustertest.Virtual(t, func(t *testing.T) {
+		s := newSite(t)
+		first := s.connect()
+		s.start(runningPod("a", "x", "n001", 1))
+		leaves := s.start(runningPod("a", "x", "n002", 1))
+		s.awaitJobs("a/job/x normal n[001-002] 0")
+		first.kill()
+		s.write(watch.Modified, finished(leaves))
+		s.refusesLists.Store(true)
+		s.connect()
+		s.awaitJobs("a/job/x normal n001 0")
+	})
+}
+
 func TestManyChangesAreDatedInFewSteps(t *testing.T) {
 	js, began := newJobs(nil), time.Now().Add(-1001*time.Second)
 	for i := range 1000 {
 		p := readPod(runningPod("a", "x", fmt.Sprint("n", i), 1))
 		js.put(p, began.Add(time.Duration(i)*time.Second))
 	}
-	runs, nodeSeconds := js.runs("a/job/x", api.Period{From: began, Until: time.Now()}), 0.0
+	runs, nodeSeconds := js.runs("a/job/x", api.Period{From: began, Until: time.Now()}, true), 0.0
 	runs[len(runs)-1].Ended = began.Add(1000 * time.Second)
 	for _, run := range runs {
 		nodes, _ := hostlist.Count(run.Nodes)

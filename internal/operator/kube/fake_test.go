@@ -201,6 +201,8 @@ type flakyRoots struct {
 	Roots
 	lost  *atomic.Pointer[error]
 	delay *atomic.Int64 // of start notices
+
+	refusesLists *atomic.Bool
 }
 
 func unlessLost[R any](ctx context.Context, lost *atomic.Pointer[error], change func(context.Context, R) (api.Saved, error), request R) (api.Saved, error) {
@@ -227,6 +229,9 @@ func (f flakyRoots) EndJob(ctx context.Context, r api.EndJob) (api.Saved, error)
 }
 
 func (f flakyRoots) ReconcileJobs(ctx context.Context, r api.ReconcileJobs) (api.Saved, error) {
+	if f.refusesLists.Load() {
+		return api.Saved{}, &api.Problem{Code: api.CodeInvalid}
+	}
 	return unlessLost(ctx, f.lost, f.Roots.ReconcileJobs, r)
 }
 
@@ -240,7 +245,8 @@ type site struct {
 	cluster *clustertest.Cluster
 	token   string
 
-	noticeDelay atomic.Int64
+	noticeDelay  atomic.Int64
+	refusesLists atomic.Bool
 }
 
 func newSite(t *testing.T) *site {
@@ -251,7 +257,7 @@ func newSite(t *testing.T) *site {
 
 func (s *site) connect() *link {
 	l := &link{fakeServer: s.fakeServer}
-	roots := flakyRoots{s.cluster.Client(s.token), &l.rootless, &s.noticeDelay}
+	roots := flakyRoots{s.cluster.Client(s.token), &l.rootless, &s.noticeDelay, &s.refusesLists}
 	ctx, stop := context.WithCancel(s.Context())
 	var running sync.WaitGroup
 	running.Go(func() {

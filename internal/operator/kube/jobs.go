@@ -27,6 +27,7 @@ type stint struct {
 	use
 	from, until time.Time // until is zero while it lasts
 	terminating bool
+	unsure      bool // the pod went at some time in it; see vanished.go
 }
 
 // job has the stints of one id.
@@ -123,7 +124,7 @@ func (js *jobs) drop(p pod, at sighting) {
 	delete(js.byPod, p.uid)
 }
 
-// replace takes all pods. One that has vanished, or has ended with no date, ends when it was last known to run.
+// replace takes all pods. One that has vanished, or has ended with no date, ends when it was last known to run, and may have lasted until now.
 func (js *jobs) replace(pods []pod, now time.Time) {
 	js.mu.Lock()
 	defer js.mu.Unlock()
@@ -138,6 +139,7 @@ func (js *jobs) replace(pods []pod, now time.Time) {
 		}
 		if delete(js.byPod, uid); s != nil {
 			js.close(s, js.heard)
+			js.addUnsure(s.use, s.until, now)
 		}
 	}
 	if js.since.IsZero() {
@@ -171,12 +173,17 @@ func (js *jobs) update(p pod, at sighting) {
 
 func (js *jobs) open(p pod, at time.Time) *stint {
 	s := &stint{use: p.use, from: at}
-	if js.byID[s.job] == nil {
-		js.byID[s.job] = &job{running: map[*stint]bool{}}
-	}
-	js.byID[s.job].running[s], js.byPod[p.uid], js.byNode[s.node] = true, s, append(js.byNode[s.node], s)
+	js.jobOf(s.job).running[s], js.byPod[p.uid], js.byNode[s.node] = true, s, append(js.byNode[s.node], s)
 	js.changed(s, at)
 	return s
+}
+
+// jobOf adds the job if it is new.
+func (js *jobs) jobOf(id string) *job {
+	if js.byID[id] == nil {
+		js.byID[id] = &job{running: map[*stint]bool{}}
+	}
+	return js.byID[id]
 }
 
 func (js *jobs) close(s *stint, at time.Time) {

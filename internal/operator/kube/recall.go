@@ -3,7 +3,9 @@ package kube
 import (
 	"cmp"
 	"context"
+	"errors"
 	"io"
+	"log/slog"
 	"strconv"
 	"time"
 
@@ -25,8 +27,13 @@ type versionAt struct {
 	at      time.Time
 }
 
-// recall adds the pods that were deleted after a version, and before this process first listed them.
-func (js *jobs) recall(ctx context.Context, server Server, from versionAt) error {
+const notRecalled = "pods that were deleted unseen cannot be dated, so their jobs and their neighbours have gaps, and one that also began unseen is not billed"
+
+// recall adds the pods that were deleted after a version, and before a list with another.
+func (js *jobs) recall(ctx context.Context, server Server, from versionAt, listed string) error {
+	if from.version == "" {
+		return errors.New("the bookmark has no version")
+	}
 	ctx, cancel := context.WithTimeout(ctx, recallTime)
 	defer cancel()
 	replay, err := server.WatchPods(ctx, metav1.ListOptions{FieldSelector: boundPods, ResourceVersion: from.version})
@@ -48,25 +55,43 @@ func (js *jobs) recall(ctx context.Context, server Server, from versionAt) error
 			if !isPod {
 				return apierrors.FromObject(event.Object)
 			}
-			if !js.precedesFirstList(p.ResourceVersion) {
+			if !precedes(p.ResourceVersion, listed) {
 				return nil
 			}
 			if event.Type == watch.Deleted {
 				js.addDeleted(readPod(p), from.at)
 			}
+			if p.ResourceVersion == listed {
+				return nil
+			}
 		}
 	}
 }
 
-func (js *jobs) precedesFirstList(version string) bool {
+// recallMissed comes before a later list is taken. A watch that has been down may have missed deletions too.
+func (js *jobs) recallMissed(ctx context.Context, server Server, listed string, log *slog.Logger) {
+	last := versionAt{js.lastVersion().version, js.lastHeard()}
+	if last.version == "" || last.version == listed || time.Since(last.at) <= 2*replayTime {
+		return
+	}
+	if err := js.recall(ctx, server, last, listed); err != nil && ctx.Err() == nil {
+		log.Warn(notRecalled, "from", last.at, "until", time.Now(), "cause", err)
+	}
+}
+
+func (js *jobs) firstListed() (version string) {
 	js.mu.Lock()
 	defer js.mu.Unlock()
+	return js.firstVersion
+}
+
+func precedes(version, list string) bool {
 	changed, _ := strconv.ParseUint(version, 10, 64) // versions that are no numbers precede nothing
-	listed, _ := strconv.ParseUint(js.firstVersion, 10, 64)
+	listed, _ := strconv.ParseUint(list, 10, 64)
 	return changed != 0 && changed <= listed
 }
 
-// addDeleted takes the last state of a pod that was in no list. If that has no end, the pod ends when it was last known to run.
+// addDeleted takes the last state of a pod that no list has. If that has no end, the pod ends when it was last known to run.
 func (js *jobs) addDeleted(p pod, known time.Time) {
 	js.mu.Lock()
 	defer js.mu.Unlock()

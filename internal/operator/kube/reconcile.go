@@ -36,10 +36,12 @@ func (t *teller) keepRight(ctx context.Context, listed func([]api.Job)) {
 		offset := scheduler.ClockOffset(asked, theirs.Now, time.Now())
 		isBehind := t.bookmark == "" || theirs.Bookmark != t.bookmark // after a takeover, or a restore of the roots
 		if isBehind {
-			t.catchUp(ctx, theirs.Bookmark, offset)
+			if err := t.catchUp(ctx, theirs.Bookmark, offset); err != nil {
+				return err
+			}
 		}
 		if isBehind || time.Since(lastList) >= listEvery {
-			known, err := t.list(ctx, lastList)
+			known, err := t.list(ctx, lastList, isBehind)
 			if err != nil {
 				return err
 			}
@@ -60,8 +62,8 @@ func (t *teller) keepRight(ctx context.Context, listed func([]api.Job)) {
 	}
 }
 
-// list makes the roots' jobs those that run. It takes the time of the last list, and returns the jobs that they had before.
-func (t *teller) list(ctx context.Context, last time.Time) ([]api.Job, error) {
+// list makes the roots' jobs those that run. It takes the time of the last list, and whether the roots may have missed notices. It returns the jobs that they had before.
+func (t *teller) list(ctx context.Context, last time.Time, isBehind bool) ([]api.Job, error) {
 	before, err := t.roots.Jobs(ctx) // first, so that a notice that is sent meanwhile wins over the list
 	if err != nil {
 		return nil, err
@@ -72,14 +74,18 @@ func (t *teller) list(ctx context.Context, last time.Time) ([]api.Job, error) {
 	for i, j := range before.Jobs {
 		unlisted[j.ID], list.Elsewhere = &before.Jobs[i], list.Elsewhere && isJobID(j.ID)
 	}
-	var moved []string
+	var moved, outdated []string
 	missing := map[string]string{} // their nodes, by id
 	for _, id := range t.running() {
 		notice, runs := t.notice(id)
 		if !runs {
 			continue
 		}
-		switch old := unlisted[id]; {
+		old := unlisted[id]
+		if old == nil || isBehind {
+			outdated = append(outdated, id)
+		}
+		switch {
 		case old == nil:
 			missing[id] = notice.Nodes
 		case old.Members != notice.Nodes && !overlap(old.Members, notice.Nodes):
@@ -102,8 +108,8 @@ func (t *teller) list(ctx context.Context, last time.Time) ([]api.Job, error) {
 	}
 	switch {
 	case hasCode(err, api.CodeInvalid) || hasCode(err, api.CodeRefused): // as when it is too long
-		t.log.Warn("the list of jobs was refused, so each missing or ended job gets a notice", "jobs", len(list.Jobs), "cause", err)
-		for _, id := range slices.AppendSeq(slices.Collect(maps.Keys(missing)), maps.Keys(unlisted)) {
+		t.log.Warn("the list of jobs was refused, so each job that the roots may have wrong gets a notice", "jobs", len(list.Jobs), "cause", err)
+		for _, id := range slices.AppendSeq(outdated, maps.Keys(unlisted)) {
 			if isJobID(id) {
 				t.note(id, time.Now())
 			}
@@ -138,19 +144,22 @@ func overlap(list, other string) bool {
 }
 
 // catchUp has every job dated from a bookmark on. With none, bills begin when this teller first asked.
-func (t *teller) catchUp(ctx context.Context, bookmark string, offset time.Duration) {
+func (t *teller) catchUp(ctx context.Context, bookmark string, offset time.Duration) error {
 	var ms int64
 	var version string
 	if read, _ := fmt.Sscanf(bookmark, bookmarkFormat, &ms, &version); read == 0 {
 		t.floor = cmp.Or(t.floor, time.Now())
-		return
+		return nil
 	}
 	told := earlier(time.UnixMilli(ms).Add(-offset), time.Now())
 	since, _ := t.known()
 	t.floor, t.version, t.coming = earlier(told, since), version, versionAt{version: version}
-	if told.Before(since) && version != "" {
-		if err := t.recall(ctx, t.server, versionAt{version, told}); err != nil && ctx.Err() == nil {
-			t.log.Warn("pods that were deleted while no connector ran are not billed, and their neighbours pay for them", "from", told, "until", since, "cause", err)
+	if told.Before(since) {
+		if err := t.recall(ctx, t.server, versionAt{version, told}, t.firstListed()); err != nil && ctx.Err() == nil {
+			t.log.Warn(notRecalled, "from", told, "until", since, "cause", err)
+			if err := t.doubtVanished(ctx, api.Period{From: told, Until: since}); err != nil {
+				return err
+			}
 		}
 	}
 	active := t.activeSince(told)
@@ -159,6 +168,7 @@ func (t *teller) catchUp(ctx context.Context, bookmark string, offset time.Durat
 	for _, id := range active {
 		mark(t.undated, id, told)
 	}
+	return nil
 }
 
 // date sends the runs of the jobs whose notices came late, and a bookmark. offset is by how much the roots' clocks are ahead.
@@ -177,34 +187,24 @@ func (t *teller) date(ctx context.Context, offset time.Duration) error {
 		}
 		return date.Add(offset).UTC()
 	}
-	var runs []api.DatedRun
-	var ended []string
-	for _, id := range slices.Sorted(maps.Keys(due)) {
-		own := t.runs(id, period)
-		if len(own) == 0 {
-			continue
-		}
-		// This says that it had nothing else in the period, whatever the roots believe.
-		runs = append(runs, scheduler.StartOf(api.DatedRun{JobNotice: own[0].JobNotice, Started: period.From}, period.From))
-		for _, run := range own {
-			if !runs[len(runs)-1].Ended.Equal(run.Started) { // or the roots would keep the nodes that they have for that time
-				runs = append(runs, scheduler.StartOf(run, run.Started))
-			}
-			runs = append(runs, run)
-		}
-		if !own[len(own)-1].Ended.IsZero() {
-			ended = append(ended, id)
-		}
-	}
-	for i := range runs {
-		runs[i].Started, runs[i].Ended = shift(runs[i].Started), shift(runs[i].Ended)
-	}
 	version, seen := t.version, t.coming.at.Before(told)
 	if seen {
 		version = t.coming.version
 	}
 	bookmark := strings.TrimSpace(fmt.Sprintf(bookmarkFormat, shift(later(told, earlier(t.floor, now))).UnixMilli(), version))
-	err := scheduler.SendRuns(ctx, t.roots, runs, api.Period{From: shift(period.From), Until: shift(now)}, bookmark)
+	var ended []string
+	send := func(withUnsure bool) error {
+		var runs []api.DatedRun
+		runs, ended = t.runsOf(slices.Sorted(maps.Keys(due)), period, withUnsure)
+		for i := range runs {
+			runs[i].Started, runs[i].Ended = shift(runs[i].Started), shift(runs[i].Ended)
+		}
+		return scheduler.SendRuns(ctx, t.roots, runs, api.Period{From: shift(period.From), Until: shift(now)}, bookmark)
+	}
+	err := send(true)
+	if hasCode(err, api.CodeInvalid) || hasCode(err, api.CodeRefused) {
+		err = send(false)
+	}
 	for _, id := range ended {
 		if _, runs := t.notice(id); runs { // it has started again meanwhile, and those dates may have ended it
 			t.note(id, now)
@@ -222,6 +222,28 @@ func (t *teller) date(ctx context.Context, offset time.Duration) error {
 		t.coming = t.lastVersion()
 	}
 	return nil
+}
+
+// runsOf returns all that some jobs had in a period, and the ids of those that had ended by its end.
+func (js *jobs) runsOf(ids []string, period api.Period, withUnsure bool) (runs []api.DatedRun, ended []string) {
+	for _, id := range ids {
+		own := js.runs(id, period, withUnsure)
+		if len(own) == 0 {
+			continue
+		}
+		// This says that it had nothing else in the period, whatever the roots believe.
+		runs = append(runs, scheduler.StartOf(api.DatedRun{JobNotice: own[0].JobNotice, Started: period.From}, period.From))
+		for _, run := range own {
+			if !runs[len(runs)-1].Ended.Equal(run.Started) { // or the roots would keep the nodes that they have for that time
+				runs = append(runs, scheduler.StartOf(run, run.Started))
+			}
+			runs = append(runs, run)
+		}
+		if !own[len(own)-1].Ended.IsZero() {
+			ended = append(ended, id)
+		}
+	}
+	return runs, ended
 }
 
 // takeUndated also returns the time up to which the roots will know all, once they have those jobs' dates.

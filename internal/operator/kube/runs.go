@@ -23,8 +23,8 @@ type edge struct {
 	starts bool
 }
 
-// runs returns what a job had in a period, with one run for each set of pods.
-func (js *jobs) runs(id string, p api.Period) (runs []api.DatedRun) {
+// runs returns what a job had in a period, with one run for each set of pods. Roots of the last release take no unsure ones.
+func (js *jobs) runs(id string, p api.Period, withUnsure bool) (runs []api.DatedRun) {
 	js.mu.Lock()
 	defer js.mu.Unlock()
 	j := js.byID[id]
@@ -32,7 +32,8 @@ func (js *jobs) runs(id string, p api.Period) (runs []api.DatedRun) {
 		return nil
 	}
 	having := map[*stint]bool{}
-	for _, step := range stepsOf(j.edgesWithin(p), shortestStep) {
+	edges := slices.DeleteFunc(j.edgesWithin(p), func(e edge) bool { return e.unsure && !withUnsure })
+	for _, step := range stepsOf(edges, shortestStep) {
 		for _, e := range step {
 			if having[e.stint] = true; !e.starts {
 				delete(having, e.stint)
@@ -63,11 +64,12 @@ func (js *jobs) addStep(runs []api.DatedRun, having map[*stint]bool, edges []edg
 	last, at := len(runs)-1, edges[(len(edges)-1)/2].at
 	ran := last >= 0 && runs[last].Ended.IsZero()
 	var notice api.JobNotice
+	unsure := unsureNodes(having)
 	if len(having) > 0 {
 		notice, _ = js.describe(having)
 	}
 	switch {
-	case ran && notice.Nodes == runs[last].Nodes && slices.Equal(notice.Shares, runs[last].Shares):
+	case ran && notice.Nodes == runs[last].Nodes && slices.Equal(notice.Shares, runs[last].Shares) && unsure == runs[last].Unsure:
 		return runs
 	case ran:
 		runs[last].Ended = at
@@ -78,7 +80,7 @@ func (js *jobs) addStep(runs []api.DatedRun, having map[*stint]bool, edges []edg
 	if len(having) == 0 {
 		return runs
 	}
-	return append(runs, api.DatedRun{JobNotice: notice, Started: at})
+	return append(runs, api.DatedRun{JobNotice: notice, Started: at, Unsure: unsure})
 }
 
 // edgesWithin returns them in order. A stint that began before the period starts with it.
@@ -102,7 +104,9 @@ func (js *jobs) endOf(id string) (end time.Time) {
 	defer js.mu.Unlock()
 	if j := js.byID[id]; j != nil && len(j.running) == 0 {
 		for _, s := range j.past {
-			end = later(end, s.until)
+			if !s.unsure {
+				end = later(end, s.until)
+			}
 		}
 	}
 	return end

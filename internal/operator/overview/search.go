@@ -201,7 +201,7 @@ func (s *Search) Answer(extent joblog.Extent) api.FoundRuns {
 	if kept := (extent.Sealed + 1).Time(); extent.Sealed != 0 && s.query.Since.Before(kept) && s.answer.Next == "" {
 		s.answer.KeptSince = kept
 	}
-	for _, p := range extent.Lost {
+	for _, p := range slices.Concat(extent.Lost, extent.Unlisted) {
 		if p.Until > s.since {
 			s.answer.Lost = append(s.answer.Lost, describeLost(p))
 		}

@@ -3,6 +3,7 @@ package scheduler
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"wattlease/internal/base/hostlist"
@@ -45,7 +46,7 @@ func StartOf(run api.DatedRun, ended time.Time) api.DatedRun {
 
 // IsResize reports whether the run at i goes on from the one before.
 func IsResize(runs []api.DatedRun, i int) bool {
-	return i > 0 && runs[i-1].ID == runs[i].ID && runs[i-1].Ended.Equal(runs[i].Started) && runs[i-1].Nodes != runs[i].Nodes
+	return i > 0 && runs[i-1].ID == runs[i].ID && runs[i-1].Ended.Equal(runs[i].Started) && (runs[i-1].Nodes != runs[i].Nodes || !slices.Equal(runs[i-1].Shares, runs[i].Shares) || runs[i-1].Unsure != runs[i].Unsure)
 }
 
 // countFitting returns how many runs go into the next request. It stops at half of each limit. A job's runs are divided only if they fill a request by themselves.

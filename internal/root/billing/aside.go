@@ -36,7 +36,7 @@ func (b *Book) returnAsideSums(runs []*Run) {
 // takeBack gives a run a sum, if all of that is now known to be its own.
 func (b *Book) takeBack(r *Run, a asideSum) (taken bool) {
 	p := a.Sum.Period
-	isDated := !r.EndGuessed && !r.Undated.Overlaps(p) && r.UnknownBefore <= p.From && slices.EqualFunc(r.stayed(p), a.On, Region.equals)
+	isDated := !r.EndGuessed && !r.Undated.Overlaps(p) && len(r.Unsure.during(p)) == 0 && r.UnknownBefore <= p.From && slices.EqualFunc(r.stayed(p), a.On, Region.equals)
 	straddles := func(s Slice) bool { return s.Overlaps(p) && s.common(p) != s.Period }
 	if !isDated || slices.ContainsFunc(r.Slices, straddles) || b.mayBeAnothers(r, a) {
 		return false

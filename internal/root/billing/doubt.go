@@ -1,5 +1,7 @@
 package billing
 
+import "wattlease/internal/base/ranges"
+
 // UndateShared makes a gap of an ended run from when another first had any of its nodes after a date.
 func (b *Book) UndateShared(r *Run, since int64) {
 	if r.Ended == 0 {
@@ -37,6 +39,42 @@ func (b *Book) disturbSuccessors(r *Run) {
 			}
 		}
 	}
+}
+
+// DateUnsure replaces Run.Unsure between two dates with some nodes, which may be none.
+func (b *Book) DateUnsure(r *Run, nodes ranges.Set, from, until int64) {
+	p := Period{b.timeOf(from), b.timeOf(until)}.within(r.Period)
+	unsure, old := Region{nodes.Common(r.allNodes()), p}, r.Unsure.during(p)
+	if p.Length() == 0 || old.covers(unsure) && len(old.without(unsure)) == 0 {
+		return
+	}
+	changed := Region{unsure.Nodes.Union(old.hull().Nodes), p}
+	if len(changed.Nodes) == 0 {
+		return
+	}
+	defer b.spare(r, changed.Nodes, p)()
+	if r.Unsure = r.Unsure.without(changed).with(unsure); len(r.Unsure) > maxStays {
+		r.Unsure = regions{r.Unsure.hull()}
+	}
+	r.recount(p)
+	r.disturb(changed)
+	b.note(r)
+}
+
+// doubtsOf returns where a run cannot know its fraction of a node, since nobody knows what another held.
+func (b *Book) doubtsOf(r, other *Run) (doubts []Count) {
+	if !r.mayShareWith(other) {
+		return nil
+	}
+	for _, region := range other.Unsure.during(other.Period) {
+		doubts = append(doubts, Count{Region: region})
+	}
+	if b.Format7 && !b.succeeds(r, other) {
+		for _, region := range other.stayed(other.Undated) {
+			doubts = append(doubts, Count{Region: region})
+		}
+	}
+	return doubts
 }
 
 // AddUnplaced adds a run that lay somewhere between the date in its key and another, on nodes that nobody knows. All of it is a gap.

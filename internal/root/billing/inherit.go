@@ -85,7 +85,7 @@ func (b *Book) gainsByRecord(r *Run, kept *Inheritance) bool {
 	if r == nil {
 		return b.mayReopen(kept) || b.doubleOf(kept) != nil
 	}
-	return b.fillsGap(r, &kept.Record) || b.shortens(r, &kept.Record)
+	return b.fillsGap(r, &kept.Record) || b.shortens(r, &kept.Record) || b.freesShare(r, &kept.Record)
 }
 
 func (b *Book) isVouchedFor(r *Run, i *Inheritance) bool {
@@ -139,6 +139,8 @@ func (b *Book) inherit(i *Inheritance) {
 		b.End(double, double.Started, Dated)
 	case i.Number != 0 && r == nil:
 		b.reopen(b.addLost(i.Label), i)
+	case i.Number != 0 && b.freesShare(r, &i.Record):
+		b.freeShare(r, &i.Record)
 	case i.Number != 0:
 		r.Saved = new(i.Record)
 		b.keepSum(r, i)

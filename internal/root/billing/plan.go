@@ -203,14 +203,18 @@ func (c *Collector) notCharged(r *Run, region Region) []Count {
 		unknown.Until = c.book.Unsettled
 	}
 	free := []Count{{Region: Region{region.Nodes, r.Undated}}, unknown}
-	for _, part := range r.unknownOn(region.Nodes) {
+	for _, part := range append(r.unknownOn(region.Nodes), r.Unsure...) {
 		free = append(free, Count{Region: part})
 	}
 	for _, taken := range append(c.keptByOthers(r, region), r.taken()...) {
 		free = append(free, Count{Lent: true, Region: taken})
 	}
+	_, even := r.evenStake()
 	for _, other := range neighbours {
-		free = append(free, blurred(r, other)...)
+		free = append(append(free, blurred(r, other)...), c.book.doubtsOf(r, other)...)
+		if _, alsoEven := other.evenStake(); even && alsoEven { // neither takes a node from the other
+			continue
+		}
 		for _, own := range r.Stays {
 			for _, theirs := range other.Stays {
 				if own.Overlaps(region.Period) && own.Overlaps(theirs.Period) && other.outranks(theirs.Priority, r, own.Priority) {

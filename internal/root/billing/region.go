@@ -122,6 +122,14 @@ func (list regions) covers(r Region) bool {
 	return len(rest) == 0
 }
 
+// hull returns the smallest region that has them all.
+func (list regions) hull() (hull Region) {
+	for _, r := range list {
+		hull = Region{hull.Nodes.Union(r.Nodes), hull.covering(r.Period)}
+	}
+	return hull
+}
+
 // nodeMillis returns their size within a period that has an end.
 func (list regions) nodeMillis(p Period) (sum int64) {
 	for _, r := range list {

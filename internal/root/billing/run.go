@@ -48,6 +48,8 @@ type Run struct {
 
 	Blurred int64 `cbor:",omitempty" format:"7"` // its stakings before this time have been dropped
 
+	Unsure regions `cbor:",omitempty" format:"7"` // nobody knows what it held there, so neither it nor a sharer is charged
+
 	Formers []former `cbor:",omitempty" format:"7"` // never changed in place
 
 	Crowded ranges.Set `cbor:",omitempty" format:"5"` // those of its nodes that have too many newer jobs to keep it

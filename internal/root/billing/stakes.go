@@ -127,6 +127,10 @@ func sameStakes(a, b []Stake) bool {
 // stakesIn yields the parts of a region in which the run has a stake, if it ran there. It has none while nobody knows if it ran.
 func (r *Run) stakesIn(region Region) iter.Seq2[Region, Stake] {
 	return func(yield func(Region, Stake) bool) {
+		if stake, even := r.evenStake(); even && region.From >= r.From {
+			_ = region.empty() || yield(region, stake)
+			return
+		}
 		until := int64(Forever)
 		for _, s := range slices.Backward(r.Stakings) {
 			rest := Region{region.Nodes, region.Period.common(Period{s.From, until})}
@@ -145,6 +149,15 @@ func (r *Run) stakesIn(region Region) iter.Seq2[Region, Stake] {
 			}
 		}
 	}
+}
+
+// evenStake returns the run's stake, if that is the same on all its nodes at all times. Most runs have one, and it saves most of the work on a node with hundreds.
+func (r *Run) evenStake() (_ Stake, even bool) {
+	if len(r.Stakings) != 1 || len(r.Stakings[0].Stakes) != 1 || r.Stakings[0].From > r.From || r.Undated.Length() > 0 {
+		return Stake{}, false
+	}
+	stake := r.Stakings[0].Stakes[0]
+	return stake, len(stake.Nodes) == 0
 }
 
 // unlessShared returns the parts of a region in which either run has no stake.
@@ -171,6 +184,20 @@ func (b *Book) unseenTime(r *Run) (unseen []Region) {
 		unseen = append(unseen, Region{r.lastNodes(), Period{r.Until, b.beforeNextRun(r, until)}})
 	}
 	return unseen
+}
+
+// freesShare reports whether a kept record has the true end of a run that still keeps its stakes after that.
+func (b *Book) freesShare(r *Run, kept *Record) bool {
+	if !b.Format7 || !r.EndGuessed || kept.EndGuessed || len(r.Stakings) == 0 || kept.Number>>32 == b.LastRecord>>32 {
+		return false
+	}
+	return max(b.timeOf(kept.Ended), r.Until) < cmp.Or(r.Revival.Cleared, r.Revival.Lost.Until)
+}
+
+func (b *Book) freeShare(r *Run, kept *Record) {
+	r.disturb(b.unseenTime(r)...)
+	r.Revival.Cleared = max(b.timeOf(kept.Ended), r.Until)
+	b.note(r)
 }
 
 func (r *Run) mayShareWith(other *Run) bool { return len(r.Stakings) > 0 && len(other.Stakings) > 0 }

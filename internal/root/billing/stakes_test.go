@@ -225,3 +225,33 @@ func TestADatedSharerPaysWhereTheGrantsNamedItsNeighbour(t *testing.T) {
 		})
 	}
 }
+
+func TestASharerDoesNotPayForTimeInWhichItsNeighbourMayHaveRun(t *testing.T) {
+	w := newWorld(t)
+	old := w.startSharing("old", Stake{GPUs: 3})
+	w.pass(2000)
+	stays := w.startSharing("stays", Stake{GPUs: 1})
+	w.pass(20_000)
+	w.entry(func() { w.book.SetUndated(w.book.Find(old), w.date()-8000, w.date()) })
+	w.endAll(old, stays)
+	w.wantBill(stays, 18_000/4, 20_000, 8000)
+}
+
+func TestAKeptRecordEndsARevivedRunsHoldOnItsShare(t *testing.T) {
+	w := newWorld(t)
+	old := w.startSharing("old", Stake{GPUs: 3})
+	w.pass(2000)
+	backup := copied(w.book.Image())
+	w.endAll(old)
+	kept := w.last(old)
+	w.book = new(Book)
+	w.book.Load(backup)
+	w.elect()
+	w.entry(func() { w.book.Recover(2, noon+2000, 0) })
+	next := w.startSharing("next", Stake{GPUs: 1})
+	w.pass(20_000)
+	w.end(old, 0, Cleared)
+	w.collector.Yield(&kept, ranges.Of(1))
+	w.endAll(next)
+	w.wantBill(next, 30_000, 20_000, 0)
+}

@@ -59,13 +59,10 @@ func (v *Revival) take(region Region) {
 	if v.Taken = v.Taken.without(region).with(region); len(v.Taken) <= maxTaken {
 		return
 	}
-	for _, other := range v.Taken {
-		region = Region{region.Nodes.Union(other.Nodes), region.covering(other.Period)}
-	}
-	v.Taken = regions{region}
+	v.Taken = regions{v.Taken.hull()}
 }
 
 // owes reports whether the run has yet to be charged for all of a region.
 func (r *Run) owes(region Region) bool {
-	return r.Owed.covers(region) && !slices.ContainsFunc(r.taken(), func(t Region) bool { return t.meets(region) })
+	return r.Owed.covers(region) && !slices.ContainsFunc(r.taken(), region.meets) && !slices.ContainsFunc(r.Unsure, region.meets)
 }

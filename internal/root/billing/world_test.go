@@ -121,13 +121,17 @@ func (w *world) pass(millis int64, meanwhile ...func()) {
 			w.answer(q)
 			return w.chaos.IntN(2) == 0
 		})
-		e := copied(w.collector.Turn(w.now(), w.clock.Now))
-		for _, f := range meanwhile {
-			f()
-		}
-		if e != nil {
-			w.entry(func() { w.book.Apply(e) })
-		}
+		w.turn(meanwhile...)
+	}
+}
+
+func (w *world) turn(meanwhile ...func()) {
+	e := copied(w.collector.Turn(w.now(), w.clock.Now))
+	for _, f := range meanwhile {
+		f()
+	}
+	if e != nil {
+		w.entry(func() { w.book.Apply(e) })
 	}
 }
 

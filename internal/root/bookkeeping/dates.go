@@ -9,6 +9,7 @@ type Dates struct {
 	Bookmark string     `cbor:",omitempty"`
 
 	Shares map[int][]Share `cbor:",omitzero" format:"6"` // of the runs that have any, by their places
+	Unsure map[int]string  `cbor:",omitzero" format:"7"` // likewise: the nodes that they may not have had
 }
 
 // DatedRun is what a job had from one start to its end or its requeue, in Unix milliseconds.
@@ -22,6 +23,7 @@ type DatedRun struct {
 func (d *Dater) DateRuns(lines []Line, dates *Dates, last *LastList) {
 	period := between(dates.Period.From, min(dates.Period.Until, d.At))
 	var t *timeline
+	resizes := d.resizesIn(lines, dates)
 	for i, line := range lines {
 		if t == nil {
 			t = d.timelineOf(line)
@@ -31,10 +33,10 @@ func (d *Dater) DateRuns(lines []Line, dates *Dates, last *LastList) {
 		run, period, follow := dates.Runs[i], period, t.follow
 		if d.Format5 {
 			run, period = t.byPresentClocks(run, period)
-			resized := resizedAt(lines, dates, i) || resizedAt(lines, dates, i+1)
+			resized := resizes[i] || resizes[i+1]
 			if end := t.endWithin(between(run.Started, cmp.Or(run.Ended, period.Until))); end != 0 {
 				run.Ended = end // Slurm 22.05 writes a later end and other nodes into some rows when it runs their jobs again
-				resized = resizedAt(lines, dates, i) && t.shrankUnseen(lines[i-1].Nodes, line.Nodes, end)
+				resized = resizes[i] && t.shrankUnseen(lines[i-1].Nodes, line.Nodes, end)
 			}
 			if resized {
 				had := between(t.asStart(max(run.Started, period.From)), t.asEnd(min(cmp.Or(run.Ended, stillRuns), period.Until)))
@@ -42,7 +44,7 @@ func (d *Dater) DateRuns(lines []Line, dates *Dates, last *LastList) {
 			}
 			if len(t.booked)+len(t.allocations) > 0 && line.Nodes != "" && len(t.numbersOf(line.Nodes)) == 0 {
 				follow = func(run DatedRun, period Interval, restart int64) {
-					t.followElsewhere(run, period, restart, resizedAt(lines, dates, i))
+					t.followElsewhere(run, period, restart, resizes[i])
 				}
 			}
 		}
@@ -55,13 +57,14 @@ func (d *Dater) DateRuns(lines []Line, dates *Dates, last *LastList) {
 			continue
 		}
 		follow(run, period, stillRuns)
-		if d.Format5 && isFromSqueue(period) && run.Ended != 0 && line.Nodes != "" && !resizedAt(lines, dates, i) {
+		if d.Format5 && isFromSqueue(period) && run.Ended != 0 && line.Nodes != "" && !resizes[i] {
 			t.doubtUnseenResize(run.Ended)
 		}
 		t.save()
 		t = nil
 	}
 	d.dateShares(lines, dates, period)
+	d.dateUnsure(lines, dates, period)
 	if d.Format5 {
 		last.noteDated(lines, period)
 	}

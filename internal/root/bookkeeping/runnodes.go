@@ -76,14 +76,16 @@ func (t *timeline) numbersOf(list string) ranges.Set {
 	return t.numbers[list]
 }
 
-// resizedAt reports whether the run at i goes on from the one before, with other nodes or shares.
-func resizedAt(lines []Line, dates *Dates, i int) bool {
-	if i == 0 || i == len(lines) {
-		return false
+// resizesIn reports for each run, and for one past the last, whether it goes on from the one before with other nodes or shares.
+// After one resize, the next may have changed only other halls' nodes, which the API leaves out.
+func (d *Dater) resizesIn(lines []Line, dates *Dates) []bool {
+	resizes, runs, shares := make([]bool, len(lines)+1), dates.Runs, dates.Shares // only format 6 has shares
+	for i := 1; i < len(lines); i++ {
+		before, after := lines[i-1], lines[i]
+		differs := before.Nodes != after.Nodes || !slices.Equal(shares[i-1], shares[i]) || d.Format7 && resizes[i-1]
+		resizes[i] = before.Name == after.Name && differs && runs[i-1].Ended == runs[i].Started
 	}
-	before, after, runs, shares := lines[i-1], lines[i], dates.Runs, dates.Shares // only format 6 has shares
-	differs := before.Nodes != after.Nodes || !slices.Equal(shares[i-1], shares[i])
-	return before.Name == after.Name && differs && runs[i-1].Ended == runs[i].Started
+	return resizes
 }
 
 // allocation is the nodes that a job had before or after a resize.

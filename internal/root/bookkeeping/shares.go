@@ -41,3 +41,22 @@ func (d *Dater) dateShares(lines []Line, dates *Dates, period Interval) {
 		}
 	}
 }
+
+// dateUnsure follows dates that say, for each run, on which nodes nobody knows what it held. A run that names none takes back any such doubt.
+func (d *Dater) dateUnsure(lines []Line, dates *Dates, period Interval) {
+	if !d.Format7 {
+		return
+	}
+	for i, dated := range dates.Runs {
+		isUnsure := func(run *billing.Run) bool { return len(run.Unsure) > 0 }
+		if dates.Unsure[i] == "" && !slices.ContainsFunc(d.Book.RunsOf(lines[i].Name), isUnsure) {
+			continue
+		}
+		d.correct(func() {
+			nodes := d.Cluster.NumbersOf(dates.Unsure[i])
+			for _, run := range d.Book.RunsOf(lines[i].Name) {
+				d.Book.DateUnsure(run, nodes, max(dated.Started, period.From), cmp.Or(dated.Ended, period.Until))
+			}
+		})
+	}
+}

@@ -3,10 +3,13 @@ package seating
 import (
 	"iter"
 	"slices"
+
+	"wattlease/internal/protocol/water"
+	"wattlease/internal/root/bookkeeping"
 )
 
 const (
-	// MaxJobsPerNode is how many jobs may share a node. One more takes it from the oldest, whose end notice was most likely lost.
+	// MaxJobsPerNode is how many jobs may share a node. One more takes it from the oldest of the lowest Rank, whose end notice was most likely lost.
 	MaxJobsPerNode = 32
 
 	// MaxSmallJobsPerNode is how many may from format 5 on, if no more than MaxJobsPerNode of them have other nodes too.
@@ -33,6 +36,7 @@ type Editor[N any] struct {
 	*Table[N]
 	*Changes[N]
 	Revision uint64
+	Ranked   bool // a full seat goes by Rank before age, as from format 7 on
 }
 
 // Amend puts j in old's place, on its seats and with its Key, so that managers see no new start.
@@ -72,6 +76,10 @@ func (e Editor[N]) withoutOldest(jobs []*Job[N], joined *Job[N], most int) []*Jo
 	if most <= MaxJobsPerNode { // as before format 5, when a job that lost its nodes was over
 		return jobs[max(len(jobs)-most, 0):]
 	}
+	if e.Ranked {
+		jobs = e.withoutLeast(jobs, joined, MaxJobsPerNode, func(j *Job[N]) bool { return j.has > 1 || j == joined && len(j.named) > 1 })
+		return e.withoutLeast(jobs, joined, most, func(*Job[N]) bool { return true })
+	}
 	wide := 0
 	for i, j := range slices.Backward(jobs) {
 		if j.has > 1 || j == joined && len(j.named) > 1 {
@@ -85,6 +93,36 @@ func (e Editor[N]) withoutOldest(jobs []*Job[N], joined *Job[N], most int) []*Jo
 		e.NoteCrowded(jobs[0].Name)
 	}
 	return jobs
+}
+
+// withoutLeast leaves a seat at most so many of the jobs that count. The oldest of the lowest rank go, but not the one that has just joined.
+func (e Editor[N]) withoutLeast(jobs []*Job[N], joined *Job[N], most int, counts func(*Job[N]) bool) []*Job[N] {
+	for len(jobs) > most {
+		count, least := 0, -1
+		for i, j := range jobs {
+			if !counts(j) {
+				continue
+			}
+			if count++; j != joined && (least < 0 || j.Rank() < jobs[least].Rank()) {
+				least = i
+			}
+		}
+		if count <= most {
+			break
+		}
+		e.NoteCrowded(jobs[least].Name)
+		jobs = slices.Delete(jobs, least, least+1)
+	}
+	return jobs
+}
+
+// Rank is higher for a job that is to keep its seats longer: by its priority, and then if it has a share of GPUs.
+func (j *Job[N]) Rank() int {
+	rank := -2 * int(water.TierOf(j.Priority))
+	if slices.ContainsFunc(j.Shares, func(s bookkeeping.Share) bool { return s.GPUs > 0 }) {
+		rank++
+	}
+	return rank
 }
 
 // End takes all of a job's seats from it.

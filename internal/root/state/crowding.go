@@ -3,6 +3,7 @@ package state
 import (
 	"slices"
 
+	"wattlease/internal/base/power"
 	"wattlease/internal/root/seating"
 )
 
@@ -17,10 +18,29 @@ type listRoom struct {
 	state *State
 	newer func(*Job) bool // than the list
 	ahead []crowd         // by place
+	given map[int][]int   // by line, the places of those that have gone first
+}
+
+// giveByRank lets the running jobs' lines take their room in the order of their ranks. It is for a list whose lines do not all fit.
+func (r *listRoom) giveByRank(list *Request, followed []int) {
+	ranks, find := map[int]int{}, finder{state: r.state}
+	for _, i := range followed {
+		line := list.Jobs[i]
+		ranks[i] = r.state.jobOf(line, power.JobRange{}, list.Shares[line.Name], nil, list.At, 0, true).Rank()
+	}
+	slices.SortStableFunc(followed, func(a, b int) int { return ranks[b] - ranks[a] })
+	r.given = map[int][]int{}
+	for _, i := range followed {
+		places, _ := find.places(list.Jobs[i].Nodes) // it was read before
+		r.given[i] = slices.Clone(r.take(i, places))
+	}
 }
 
 // take returns those of a line's places that have room for it.
-func (r *listRoom) take(places []int) []int {
+func (r *listRoom) take(line int, places []int) []int {
+	if given, found := r.given[line]; found {
+		return given
+	}
 	wide := r.state.isWide(len(places))
 	newerAndWide := func(j *Job) bool { return r.newer(j) && r.state.isWide(j.Size()) }
 	alone := !r.state.seating.AnyShared()

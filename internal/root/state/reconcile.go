@@ -36,11 +36,12 @@ func (r *Request) Running() []ListedJob {
 
 // listPlan is what a list would change.
 type listPlan struct {
-	kept    map[*Job]bool     // running jobs that have the nodes of their lines
-	amended []*Job            // to replace those of them that have news, such as a name, or the QOS that Slurm's hook is not told
-	starts  []*Job            // the last line first
-	resized map[*Job]bool     // running jobs whose runs go on in one of those
-	crowded map[string]string // the hostlists of lines for which some of their nodes have no room
+	kept     map[*Job]bool     // running jobs that have the nodes of their lines
+	amended  []*Job            // to replace those of them that have news, such as a name, or the QOS that Slurm's hook is not told
+	starts   []*Job            // the last line first
+	resized  map[*Job]bool     // running jobs whose runs go on in one of those
+	crowded  map[string]string // the hostlists of lines for which some of their nodes have no room
+	followed []int             // the lines that have asked for room, the last first
 
 	asleep, suspended, held []deferredJob
 	matched                 bool // a line names a registered node
@@ -54,7 +55,10 @@ func (s *State) planReconcile(r *Request) (func(), *Refusal) {
 		return func() { s.endInPart(r) }, nil
 	}
 	asOf := cmp.Or(r.AsOf, s.Revision)
-	plan, refusal := s.readList(r, asOf)
+	plan, refusal := s.readList(r, asOf, nil)
+	if len(plan.crowded) > 0 && refusal == nil && s.Format() >= Format7 {
+		plan, refusal = s.readList(r, asOf, plan.followed)
+	}
 	if refusal != nil {
 		return nil, refusal
 	}
@@ -101,9 +105,11 @@ func (s *State) planReconcile(r *Request) (func(), *Refusal) {
 	}, s.checkJobCount(len(plan.kept) + len(plan.starts))
 }
 
-func (s *State) readList(r *Request, asOf uint64) (plan listPlan, _ *Refusal) {
+// readList gives room to some lines by their ranks, and to the rest as they come.
+func (s *State) readList(r *Request, asOf uint64, ranked []int) (plan listPlan, _ *Refusal) {
 	newer := func(j *Job) bool { return j != nil && j.Started > asOf }
 	room := listRoom{state: s, newer: newer, ahead: make([]crowd, len(s.nodes))}
+	room.giveByRank(r, ranked)
 	settled := s.settledSince(asOf) // jobs whose line is not to be followed
 	overtaken := s.isOvertaken(r, asOf)
 	find := finder{state: s}
@@ -137,7 +143,8 @@ func (s *State) readList(r *Request, asOf uint64) (plan listPlan, _ *Refusal) {
 			plan.asleep = append(plan.asleep, deferred)
 		}
 		wanted := len(places)
-		if places = room.take(places); len(places) < wanted {
+		plan.followed = append(plan.followed, i)
+		if places = room.take(i, places); len(places) < wanted {
 			plan.crowded[line.Name] = line.Nodes
 		}
 		if len(places) == 0 {

@@ -38,7 +38,7 @@ func (s *State) Served() Served { return s.seating.Served() }
 
 // editJobs is for the entry that is being applied.
 func (s *State) editJobs() seating.Editor[*Node] {
-	return seating.Editor[*Node]{Table: s.seating, Changes: &s.jobChanges.Changes, Revision: s.Revision}
+	return seating.Editor[*Node]{Table: s.seating, Changes: &s.jobChanges.Changes, Revision: s.Revision, Ranked: s.Format() >= Format7}
 }
 
 // startJob replaces any job of j's name. It begins a run, unless j has the tag of one.

@@ -1,0 +1,72 @@
+package kube
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"time"
+
+	"wattlease/internal/base/hostlist"
+	"wattlease/internal/operator/api"
+)
+
+// A pod that has vanished unseen, and that the API server cannot replay, went between its last sighting and the list that lacks it.
+// That time becomes an unsure stint. The roots then charge neither its job nor the others on its node.
+
+// addUnsure leaves out a time too short for any bill to show.
+func (js *jobs) addUnsure(held use, lastSeen, gone time.Time) {
+	if gone.Sub(lastSeen) <= replayTime {
+		return
+	}
+	s := &stint{use: held, from: lastSeen, until: gone, unsure: true}
+	j := js.jobOf(s.job)
+	j.past, js.past = append(j.past, s), append(js.past, s)
+	js.changed(s, s.from)
+}
+
+func unsureNodes(having map[*stint]bool) string {
+	var nodes []string
+	for s := range having {
+		if s.unsure {
+			nodes = append(nodes, s.node)
+		}
+	}
+	slices.Sort(nodes)
+	return hostlist.Compress(slices.Compact(nodes))
+}
+
+// doubtVanished is for an outage before this process began. The roots' jobs then show the nodes on which pods have vanished.
+func (t *teller) doubtVanished(ctx context.Context, outage api.Period) error {
+	known, err := t.roots.Jobs(ctx)
+	if err != nil {
+		return err
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, theirs := range known.Jobs {
+		if !isJobID(theirs.ID) || theirs.Started.After(outage.Until) {
+			continue
+		}
+		namespace, _, _ := strings.Cut(theirs.ID, "/")
+		held := use{job: theirs.ID, name: theirs.Name, namespace: namespace, class: theirs.QOS, share: share{cpus: 1}}
+		nodes, _ := hostlist.Expand(theirs.Members) // the roots have written it
+		had := t.byID[theirs.ID].nodesAt(outage.From)
+		for _, held.node = range nodes {
+			if !had[held.node] {
+				t.addUnsure(held, outage.From, outage.Until)
+			}
+		}
+	}
+	return nil
+}
+
+// nodesAt returns those that a job had at a bookmark, or that its last notices may have told of. The job may be nil.
+func (j *job) nodesAt(told time.Time) map[string]bool {
+	nodes := map[string]bool{}
+	if j != nil {
+		for _, e := range j.edgesWithin(api.Period{From: told, Until: told.Add(2 * dateEvery)}) {
+			nodes[e.node] = true
+		}
+	}
+	return nodes
+}
