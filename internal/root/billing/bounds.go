@@ -2,6 +2,7 @@ package billing
 
 import (
 	"cmp"
+	"slices"
 	"time"
 )
 
@@ -87,10 +88,38 @@ func (b *Book) isSpare(count int, until int64) bool {
 // boundStays follows a new stay.
 func (b *Book) boundStays(r *Run) {
 	for len(r.Stays) > 1 && b.isSpare(len(r.Stays), r.Stays[1].Until) {
-		if r.foldOldest(); !b.Format7 {
+		if b.fold(r); !b.Format7 {
 			return
 		}
 	}
+}
+
+// fold joins a run's oldest two stays. It notes when the run had each node, so that jobs which had one only before or afterwards are no neighbours.
+func (b *Book) fold(r *Run) {
+	for i, s := range r.Stays[:2] {
+		if b.Format7 && (i > 0 || len(r.Folds) == 0) {
+			r.Folds = r.Folds.stretchedTo(s.Region)
+		}
+	}
+	if extra := len(r.Folds) - maxDatedStays; extra > 0 {
+		slices.SortStableFunc(r.Folds, func(a, b Region) int { return cmp.Compare(a.Until, b.Until) })
+		r.Folds = r.Folds[extra+1:].with(r.Folds[:extra+1].hull())
+	}
+	r.foldOldest()
+}
+
+// stretchedTo takes a later region. It returns a list in which each of those nodes lasts until the end of that.
+func (list regions) stretchedTo(later Region) regions {
+	var kept, stretched regions
+	for _, r := range list {
+		if !r.Nodes.Meets(later.Nodes) {
+			kept = append(kept, r)
+			continue
+		}
+		stretched = append(stretched, Region{r.Nodes.Without(later.Nodes), r.Period}, Region{r.Nodes.Common(later.Nodes), Period{r.From, later.Until}})
+		later.Nodes = later.Nodes.Without(r.Nodes)
+	}
+	return kept.with(append(stretched, later)...)
 }
 
 // blurred returns where two runs with stakes may have shared nodes, in a way that the book has forgotten. Neither is charged there again.
@@ -99,7 +128,7 @@ func blurred(r, other *Run) (parts []Count) {
 		return nil
 	}
 	until := max(r.Blurred, other.Blurred)
-	for _, s := range other.Stays {
+	for _, s := range other.places() {
 		if s.Folded == 0 {
 			s.Until = min(s.Until, until)
 		}

@@ -77,6 +77,30 @@ func TestANeighbourNeverPaysByStakesThatWereForgotten(t *testing.T) {
 	}
 }
 
+func TestABusyJobIsNoNeighbourOnANodeThatItLeftLongAgo(t *testing.T) {
+	w := newWorld(t)
+	busy := w.share(Key{"busy", w.date()}, ranges.Of(1, 2), Stake{GPUs: 7})
+	w.pass(2000)
+	for i := range uint32(800) { // node 3 in every other tenth of a second
+		w.share(busy, ranges.Set{2, 3 + i%2}, Stake{GPUs: 7})
+		w.pass(100)
+	}
+	guest := w.share(Key{"guest", busy.Started + 10_000}, ranges.Of(1), Stake{GPUs: 1})
+	w.end(guest, 52_000, Dated)
+	w.endAll(busy)
+	w.wantBill(guest, 30_000, 20_000, 0)
+	w.wantBill(busy, 3000+2*123_000+3*60_000, 2000+82_000+40_000, 0)
+}
+
+func TestAnOldJobsShareIsCorrectedForTenMinutes(t *testing.T) {
+	w := newWorld(t)
+	a, b := w.startSharing("a", Stake{GPUs: 1}), w.startSharing("b", Stake{GPUs: 1})
+	w.pass(1_200_000)
+	w.entry(func() { w.book.DateStakes(w.book.Find(a), []Stake{{GPUs: 3}}, w.date()-560_000, w.date()) })
+	w.endAll(a, b)
+	w.wantBill(b, 640*750+560*375, 1_200_000, 0)
+}
+
 // Jobs with stakes come and go over a month's end, and are told of late. The book has room for only a few.
 func TestWithTinyBoundsABillIsRightOrHasAGapThatIsExplained(t *testing.T) {
 	type job struct {

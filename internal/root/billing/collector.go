@@ -47,6 +47,7 @@ type Collector struct {
 
 	accounts   map[uint64]*account // by Run.Serial, for the runs that need anything
 	rota       rota
+	cells      cells
 	inherited  []Inheritance
 	yielding   []Recount
 	unrecorded int64      // for the entry that has the last inheritance
@@ -157,13 +158,18 @@ func (c *Collector) Inherit(all []Inheritance, numbersOf func(string) ranges.Set
 // Hear takes in a manager's answer, with the circuits that it names. It ignores one for any node or time that is no longer missing.
 func (c *Collector) Hear(now clock.Time, said *wire.Answer, circuits []Hold) {
 	a, region := c.accounts[said.Run], Region{said.Nodes, Period{said.From, said.Until}}
-	if a == nil || !wire.IsAskable(said.Nodes) || region.empty() {
+	if !wire.IsAskable(said.Nodes) || region.empty() {
+		return
+	}
+	if key, isCell := cellOf(&wire.Question{Nodes: said.Nodes, Span: said.Span}); isCell {
+		c.cells.put(now, key, heardCell{said: new(*said), circuits: circuits})
+	}
+	if a == nil {
 		return
 	}
 	taken := false
 	for _, q := range a.allQuestions() {
-		if own, fraction, ok := q.partOf(region); ok && q.Job == said.Job && (!taken || q.portions != nil) { // two may have asked about one cell
-			c.take(now, q, said, circuits, own, fraction)
+		if (!taken || q.portions != nil) && c.offer(now, q, said, circuits) { // two may have asked about one cell
 			taken = true
 		}
 	}
@@ -182,6 +188,15 @@ func (a *account) allQuestions() []*question {
 		all = append(all, q.pieces...)
 	}
 	return all
+}
+
+// offer reports whether a question lacked any of an answer.
+func (c *Collector) offer(now clock.Time, q *question, said *wire.Answer, circuits []Hold) (taken bool) {
+	own, fraction, lacked := q.partOf(Region{said.Nodes, Period{said.From, said.Until}})
+	if taken = lacked && q.Job == said.Job; taken {
+		c.take(now, q, said, circuits, own, fraction)
+	}
+	return taken
 }
 
 // take gives a question its own part of an answer, of which it pays a fraction.
@@ -325,7 +340,9 @@ func (c *Collector) count(r *Run, q *question, owed regions) regions {
 		}
 		holds := HoldsOf(t.Throttled, a.known, func(circuit string) cause.Bounds { return c.book.boundsAt(a.From, circuit) })
 		count := Count{Run: r.Serial, Edits: r.Edits, Region: a.Region, Witness: t.Witness, Measurement: Measurement{t.Millis, t.Joules, t.Withheld, slices.Max(t.Draws[:]), holds, a.shared}}
-		c.doubtPeak(r, &count)
+		if !q.isCrowded() { // or the run's fraction is only known by the cell, and so is its peak
+			c.doubtPeak(r, &count)
+		}
 		c.entry.Counts, owed = append(c.entry.Counts, count), owed.without(a.Region)
 	}
 	q.answers, q.began, q.repeat = nil, c.now, c.now
@@ -336,8 +353,10 @@ func (c *Collector) count(r *Run, q *question, owed regions) regions {
 func (c *Collector) pursue(r *Run, q *question) clock.Time {
 	if c.now >= q.repeat {
 		for _, asked := range q.toAsk() {
-			c.work, asked.Run = c.work+visitWork*(1+asked.Nodes.Size()/wire.MaxAsked), r.Serial
-			c.ask(asked)
+			asked.Run = r.Serial
+			if c.askOnce(q, asked) && len(q.missing) == 0 {
+				return c.now // to be counted
+			}
 		}
 		q.repeat = c.now.Add(min(max(c.now.Sub(q.began)/8, leastRepeat), mostRepeat))
 	}

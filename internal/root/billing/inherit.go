@@ -209,7 +209,7 @@ func (b *Book) revive(r *Run, i *Inheritance) {
 		Cleared: r.Revival.Cleared, Unlisted: r.Revival.Unlisted, Taken: r.taken(),
 		Doubted: b.Format6, Earlier: i.Unwitnessed.Within,
 	}
-	r.Stays = []Stay{{Region: Region{Period: r.Period}, Folded: i.Sums.Had}}
+	r.Stays, r.Folds = []Stay{{Region: Region{Period: r.Period}, Folded: i.Sums.Had}}, nil
 	if len(i.Stakes) > 0 {
 		r.Stakings = []staking{{Stakes: i.Stakes}}
 		r.disturb(Region{i.On, Period{r.From, Forever}})

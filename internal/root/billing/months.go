@@ -95,7 +95,7 @@ func (r *Run) rest(at int64) *Run {
 	next := &Run{
 		Label: r.Label, Tag: r.Tag, Resumed: true, Order: r.Order, Began: r.began(), Period: r.Period,
 		Ended: r.Ended, EndGuessed: r.EndGuessed, Final: r.Final, LastListed: r.LastListed, Crowded: r.Crowded,
-		Stays: r.Stays, Highest: r.Highest, Undated: r.Undated, Owed: r.Owed, Slices: r.Slices, Formers: r.Formers, Stakings: r.Stakings, Blurred: r.Blurred, Unsure: r.Unsure,
+		Stays: r.Stays, Highest: r.Highest, Undated: r.Undated, Owed: r.Owed, Slices: r.Slices, Formers: r.Formers, Stakings: r.Stakings, Blurred: r.Blurred, Unsure: r.Unsure, Folds: r.Folds,
 		Unsurveyed: r.Unsurveyed, Resized: r.Resized, Disturbed: r.Disturbed, UnknownBefore: r.UnknownBefore, HeldUntil: r.HeldUntil, Outranked: r.Outranked,
 	}
 	next.keepOnly(Period{at, Forever})
@@ -128,7 +128,7 @@ func (r *Run) keepOnly(p Period) {
 		}
 	}
 	r.Period, r.Stays, r.Owed, r.Unsure = r.common(p), stays, r.Owed.during(p), r.Unsure.during(p)
-	r.Slices = slices.DeleteFunc(slices.Clone(r.Slices), func(s Slice) bool { return !s.Overlaps(p) })
+	r.Slices, r.Folds = slices.DeleteFunc(slices.Clone(r.Slices), func(s Slice) bool { return !s.Overlaps(p) }), r.Folds.during(p)
 	r.dropFormers(func(f former) bool { return f.Sum.common(p) != f.Sum.Period })
 	r.Undated, r.Unsurveyed = r.Undated.within(p), r.Unsurveyed.within(p)
 }

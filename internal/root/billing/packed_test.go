@@ -10,6 +10,24 @@ import (
 	"wattlease/internal/protocol/wire"
 )
 
+func TestACrowdedNodeIsAskedAboutEachCellOnce(t *testing.T) {
+	w, asked := newWorld(t), 0
+	w.edit = func(*wire.Answer) { asked++ }
+	var jobs []Key
+	for i := range 100 {
+		jobs = append(jobs, w.startSharing(fmt.Sprint(i), Stake{CPUs: 1}))
+		w.pass(200)
+	}
+	w.endAll(jobs...)
+	var sum Sums
+	for _, job := range jobs {
+		sum.Add(w.last(job).Sums, 1)
+	}
+	if asked > 300 || sum.Gap != 0 || sum.Joules < 29_700 || sum.Joules > 30_300 {
+		t.Errorf("%d questions gave %+v", asked, sum)
+	}
+}
+
 // BenchmarkPackedNodes has 128 jobs on each of 64 nodes, of which 200 end in a second. Each operation is one such second.
 func BenchmarkPackedNodes(b *testing.B) {
 	w, rng, started := newWorld(b), rand.New(rand.NewPCG(1, 1)), 0

@@ -63,7 +63,7 @@ func (c *Collector) neighbours(r *Run, region Region) (found []*Run, known bool)
 	c.work += len(found) + looks/looksPerWork
 	shares := func(s Stay) bool { return s.meets(region) }
 	return slices.DeleteFunc(found, func(other *Run) bool {
-		return other == r || !other.Overlaps(region.Period) || !slices.ContainsFunc(other.Stays, shares)
+		return other == r || !other.Overlaps(region.Period) || !slices.ContainsFunc(other.places(), shares)
 	}), known
 }
 
@@ -210,14 +210,15 @@ func (c *Collector) notCharged(r *Run, region Region) []Count {
 		free = append(free, Count{Lent: true, Region: taken})
 	}
 	_, even := r.evenStake()
+	stays := slices.DeleteFunc(slices.Clone(r.Stays), func(s Stay) bool { return !s.Overlaps(region.Period) })
 	for _, other := range neighbours {
 		free = append(append(free, blurred(r, other)...), c.book.doubtsOf(r, other)...)
 		if _, alsoEven := other.evenStake(); even && alsoEven { // neither takes a node from the other
 			continue
 		}
-		for _, own := range r.Stays {
-			for _, theirs := range other.Stays {
-				if own.Overlaps(region.Period) && own.Overlaps(theirs.Period) && other.outranks(theirs.Priority, r, own.Priority) {
+		for _, own := range stays {
+			for _, theirs := range other.places() {
+				if own.Overlaps(theirs.Period) && other.outranks(theirs.Priority, r, own.Priority) {
 					lent := Region{theirs.Nodes, theirs.Period.common(own.Period)}
 					if c.book.succeeds(r, other) {
 						lent.From = max(lent.From, other.Undated.Until)

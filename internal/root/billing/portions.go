@@ -62,7 +62,7 @@ func (c *Collector) portionsOf(r *Run, region Region) []portion {
 	}
 	neighbours, _ := c.neighbours(r, region) // if they are not known, the run is not charged
 	for _, other := range neighbours {
-		for _, s := range other.Stays {
+		for _, s := range other.places() {
 			note(other, s.common(region))
 		}
 	}
@@ -173,6 +173,10 @@ func (q *question) toAsk() (list []wire.Question) {
 	return list
 }
 
+func (q *question) isCrowded() bool {
+	return slices.ContainsFunc(q.portions, func(p portion) bool { return p.crowded })
+}
+
 // commonSlack rounds a slack down, so that jobs of like age on one node ask the same.
 func commonSlack(slack uint32) uint32 {
 	common := uint32(leastSlack)
@@ -189,6 +193,9 @@ func (q *question) partOf(said Region) (own Region, fraction float64, ok bool) {
 		return said, 1, q.missing.covers(said)
 	}
 	for _, p := range q.portions {
+		if !p.Overlaps(said.Period) {
+			continue
+		}
 		for _, m := range q.missing {
 			own = said.common(m).common(Region{p.nodes, p.Period})
 			if !own.empty() && (regions{{own.Nodes, p.asked(own.Period)}}).covers(said) {

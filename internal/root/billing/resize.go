@@ -28,7 +28,7 @@ func (b *Book) Resize(runs []*Run, from, until int64, nodes ranges.Set, hostlist
 		keep := b.spare(r, r.givenUpFor(region), region.Period)
 		b.unlist(r)
 		for len(r.Stays)+2 > maxDatedStays {
-			r.foldOldest()
+			b.fold(r)
 		}
 		if r.resize(region, b.Format7); nodes.Size() > r.MostNodes {
 			r.MostNodes, r.Members = nodes.Size(), Shorten(hostlist)

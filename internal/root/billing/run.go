@@ -50,6 +50,8 @@ type Run struct {
 
 	Unsure regions `cbor:",omitempty" format:"7"` // nobody knows what it held there, so neither it nor a sharer is charged
 
+	Folds regions `cbor:",omitempty" format:"7"` // when it first and last had each node of its folded stay
+
 	Formers []former `cbor:",omitempty" format:"7"` // never changed in place
 
 	Crowded ranges.Set `cbor:",omitempty" format:"5"` // those of its nodes that have too many newer jobs to keep it
@@ -164,6 +166,19 @@ func (r *Run) foldOldest() {
 	a, b := r.Stays[0], r.Stays[1]
 	both := Region{a.Nodes.Union(b.Nodes), Period{a.From, b.Until}}
 	r.Stays = slices.Replace(r.Stays, 0, 2, Stay{both, r.Highest, a.nodeMillis(both.Period) + b.nodeMillis(both.Period)})
+}
+
+// places returns the stays, with the folded one divided by Folds.
+func (r *Run) places() []Stay {
+	if len(r.Folds) == 0 {
+		return r.Stays
+	}
+	var places []Stay
+	folded := r.Stays[0]
+	for _, folded.Region = range r.Folds.during(folded.Period) {
+		places = append(places, folded)
+	}
+	return append(places, r.Stays[1:]...)
 }
 
 // foldedSeam returns the end of the last slice that has folded time, if there is one. A recount would lose that

@@ -74,7 +74,7 @@ func (b *Book) spare(r *Run, nodes ranges.Set, p Period) (keep func()) {
 
 // countedIn returns all that a slice with some period may have.
 func (r *Run) countedIn(p Period) (counted regions) {
-	for _, s := range r.Stays {
+	for _, s := range r.places() {
 		counted = counted.with(Region{s.Nodes, s.Period.common(p)})
 	}
 	for _, owed := range r.Owed {

@@ -102,6 +102,9 @@ func (r *Request) neededFormat() Format { return max(kinds[r.Kind].format, r.for
 
 // formatOfFields tests for the newest format's fields first.
 func (r *Request) formatOfFields() Format {
+	if r.Notes.Dates != nil && len(r.Notes.Dates.Unsure) > 0 {
+		return Format7
+	}
 	if r.Device != nil && isFormat6Device(*r.Device) || anyFormat6Device(r.Types) || r.Table != nil {
 		return Format6
 	}
