@@ -44,7 +44,7 @@ var throttles = map[string]string{
 
 // reporter makes the Events that tell a job's user why it is slow.
 type reporter struct {
-	*jobs
+	*hall
 	roots  Roots
 	server Server
 	log    *slog.Logger
@@ -58,8 +58,8 @@ type report struct {
 	reason, cause string
 }
 
-func newReporter(js *jobs, roots Roots, server Server, log *slog.Logger) *reporter {
-	return &reporter{js, roots, server, log, map[report]time.Time{}, map[string]time.Time{}}
+func newReporter(h *hall, roots Roots, server Server, log *slog.Logger) *reporter {
+	return &reporter{h, roots, server, log, map[report]time.Time{}, map[string]time.Time{}}
 }
 
 func (r *reporter) run(ctx context.Context, lists <-chan []api.Job) {
@@ -142,10 +142,10 @@ func (r *reporter) make(ctx context.Context, lead use, reason, cause, message st
 }
 
 // subjectOf returns the oldest pod of a running job, and any reason for which the job's annotations are ignored.
-func (js *jobs) subjectOf(id string) (lead use, mistake string) {
-	js.mu.Lock()
-	defer js.mu.Unlock()
-	j := js.byID[id]
+func (h *hall) subjectOf(id string) (lead use, mistake string) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	j := h.byID[id]
 	if j == nil || len(j.running) == 0 {
 		return use{}, ""
 	}
@@ -153,7 +153,7 @@ func (js *jobs) subjectOf(id string) (lead use, mistake string) {
 	for s := range j.running {
 		asks, mistake = asks || s.asks(), max(mistake, s.mistake)
 	}
-	if _, shares := js.neighboursOf(j); asks && shares {
+	if _, shares := h.neighboursOf(j); asks && shares {
 		mistake = "The job's wattlease annotations are ignored while it shares a node with another namespace, since they would slow that one's pods too"
 	}
 	return j.oldest().use, mistake

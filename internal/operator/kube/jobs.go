@@ -27,7 +27,7 @@ type stint struct {
 	use
 	from, until time.Time // until is zero while it lasts
 	terminating bool
-	unsure      bool // the pod went at some time in it; see vanished.go
+	doubt       doubt // or 0
 }
 
 // job has the stints of one id.
@@ -139,7 +139,7 @@ func (js *jobs) replace(pods []pod, now time.Time) {
 		}
 		if delete(js.byPod, uid); s != nil {
 			js.close(s, js.heard)
-			js.addUnsure(s.use, s.until, now)
+			js.addUnsure(s.use, s.until, now, mayBeGone)
 		}
 	}
 	if js.since.IsZero() {
@@ -152,16 +152,24 @@ func (js *jobs) update(p pod, at sighting) {
 	s, seen := js.byPod[p.uid]
 	switch {
 	case !seen && p.started && p.job != "":
-		s = js.open(p, at.dateOf(p.start))
+		from := at.dateOf(p.start)
+		if !p.resized.IsZero() && js.addUnsure(p.use, from, at.dateOf(p.resized), mayBeOther) {
+			from = at.dateOf(p.resized)
+		}
+		s = js.open(p, from)
 		at.undatedEnd = s.from
 	case s == nil:
 		return
 	case s.use != p.use && !p.ended: // as when it is resized or labelled anew
-		js.close(s, at.now)
+		changed := at.now
+		if s.share != p.share && p.resized.After(s.from) {
+			changed = later(at.dateOf(p.resized), at.undatedEnd)
+		}
+		js.close(s, changed)
 		if delete(js.byPod, p.uid); p.job == "" {
 			return
 		}
-		s = js.open(p, at.now)
+		s = js.open(p, changed)
 	}
 	s.terminating = s.terminating || p.terminating
 	if !p.ended {

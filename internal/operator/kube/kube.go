@@ -76,10 +76,10 @@ func (c *connector) lead(ctx context.Context) {
 	var all sync.WaitGroup
 	defer all.Wait()
 	for name, roots := range c.Halls {
-		log, lists := c.logOf(name), make(chan []api.Job, 1)
-		all.Go(func() { newReporter(c.jobs, roots, c.Server, log).run(ctx, lists) })
+		h, log, lists := &hall{jobs: c.jobs}, c.logOf(name), make(chan []api.Job, 1)
+		all.Go(func() { newReporter(h, roots, c.Server, log).run(ctx, lists) })
 		all.Go(func() {
-			newTeller(c.jobs, c.Server, fencedRoots{roots, c.candidate}, log).run(ctx, func(known []api.Job) {
+			newTeller(h, c.Server, fencedRoots{roots, c.candidate}, log).run(ctx, func(known []api.Job) {
 				select {
 				case lists <- known:
 				default: // Events can wait for the next list

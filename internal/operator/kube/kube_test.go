@@ -81,6 +81,17 @@ func TestAMaximumSlowsNoOtherTenant(t *testing.T) {
 	})
 }
 
+func TestAMaximumDoesNotYieldOnANodeThatIsNotRegistered(t *testing.T) {
+	clustertest.Virtual(t, func(t *testing.T) {
+		s := newSite(t)
+		s.start(annotated(maxAnnotation, "2kW", runningPod("a", "x", "n001", 1)))
+		s.start(runningPod("a", "x", "general", 0))
+		s.start(runningPod("kube-system", "dns", "general", 0))
+		s.connect()
+		s.awaitJobs("a/job/x normal n001 2000")
+	})
+}
+
 func TestTheFileOfClassesIsFollowedUnlessItHasAMistake(t *testing.T) {
 	clustertest.Virtual(t, func(t *testing.T) {
 		s := newSite(t)

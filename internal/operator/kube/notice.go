@@ -2,6 +2,8 @@ package kube
 
 import (
 	"cmp"
+	"crypto/sha256"
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -22,14 +24,17 @@ func (s *stint) hinders(other *stint) bool {
 }
 
 // neighboursOf reports whether slowing a job would slow another tenant's pods, and returns the highest maximum of their classes, or 0 if any has none.
-func (js *jobs) neighboursOf(j *job) (most power.Watts, found bool) {
+func (h *hall) neighboursOf(j *job) (most power.Watts, found bool) {
 	for s := range j.running {
-		beside := js.byNode[s.node]
+		beside := h.byNode[s.node]
+		if len(beside) == 1 || h.lacks(s.node) { // these roots cannot slow it
+			continue
+		}
 		if s.gpus == 0 && slices.ContainsFunc(beside, func(own *stint) bool { return own.job == s.job && own.gpus > 0 }) {
 			continue // that pod speaks for the job
 		}
 		for _, other := range beside {
-			theirs := js.classes[other.class].Max
+			theirs := h.classes[other.class].Max
 			switch {
 			case !s.hinders(other):
 			case theirs == 0:
@@ -49,18 +54,18 @@ func (js *jobs) yieldsTo(s, other *stint) bool {
 }
 
 // notice describes a job as it is now, and reports whether it runs.
-func (js *jobs) notice(id string) (api.JobNotice, bool) {
-	js.mu.Lock()
-	defer js.mu.Unlock()
-	j := js.byID[id]
+func (h *hall) notice(id string) (api.JobNotice, bool) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	j := h.byID[id]
 	if j == nil || len(j.running) == 0 {
 		return api.JobNotice{}, false
 	}
-	notice, asked := js.describe(j.running)
+	notice, asked := h.describe(j.running)
 	given := notice.Range()
 	given.Max, given.Lockstep = lowerMax(given.Max, asked.Max), given.Lockstep || asked.Lockstep
 	if given.Max != 0 || given.Lockstep { // both hold back whole nodes, and a tenant chooses its class as freely as its annotations
-		if theirs, shares := js.neighboursOf(j); shares {
+		if theirs, shares := h.neighboursOf(j); shares {
 			if given.Lockstep = false; lowerMax(given.Max, theirs) == given.Max {
 				given.Max = theirs
 			}
@@ -98,10 +103,12 @@ func (js *jobs) describe(stints map[*stint]bool) (_ api.JobNotice, asked power.J
 
 // userOf returns the name of the researcher's token that sees a namespace's jobs. A pod does not say who made it.
 func userOf(namespace string) string {
-	if user := namespace + "@kubernetes"; len(user) < scheduler.MaxOwner { // a shortened one could be another namespace's
-		return user
+	const suffix = "@kubernetes"
+	if len(namespace+suffix) <= scheduler.MaxOwner {
+		return namespace + suffix
 	}
-	return ""
+	sum := sha256.Sum256([]byte(namespace))
+	return fmt.Sprintf("%s.%x%s", namespace[:35], sum[:8], suffix) // no namespace has a dot, and a token may have this name
 }
 
 // lowerMax takes 0 for no maximum.

@@ -38,6 +38,7 @@ type pod struct {
 	started, ended bool
 	start, end     time.Time // in whole seconds, by the kubelet's clock; zero if it gave none
 	endIsExact     bool      // or the pod lasted until end at least
+	resized        time.Time // last, by the API server's clock
 	deletion       time.Time // when it was deleted with no time to stop
 	terminating    bool      // it was deleted, and given time to stop
 }
@@ -77,7 +78,7 @@ func readPod(p *corev1.Pod) pod {
 		read.owner = owner{o.APIVersion, o.Kind, o.Name, o.UID}
 	}
 	read.asked, read.mistake = rangeOf(p.Annotations)
-	read.start = startOf(p)
+	read.start, read.resized = startOf(p), resizedAt(p)
 	read.end, read.endIsExact = endOf(p)
 	read.started = !read.start.IsZero() || p.Status.Phase == corev1.PodRunning
 	if read.started && read.start.IsZero() && p.Status.StartTime != nil {

@@ -9,6 +9,7 @@ import (
 
 	corev1 "k8s.io/api/core/v1"
 
+	"wattlease/internal/operator/api"
 	"wattlease/internal/operator/scheduler"
 )
 
@@ -155,5 +156,38 @@ func TestAPodDoesNotEndAtItsLastCrash(t *testing.T) {
 		if !last.started || watched.Unix() != at(c.watched).Unix() || listed.Unix() != at(c.listed).Unix() {
 			t.Errorf("%s, it has started is %v, and it ends after %v or %v", name, last.started, watched.Sub(began), listed.Sub(began))
 		}
+	}
+}
+
+func TestEachNamespaceHasAUserOfItsOwn(t *testing.T) {
+	seen := map[string]bool{"": true}
+	for length := 52; length <= 63; length++ {
+		user := userOf(strings.Repeat("x", length))
+		if seen[user] || len(user) > scheduler.MaxOwner {
+			t.Errorf("%d characters give %q", length, user)
+		}
+		seen[user] = true
+	}
+}
+
+func TestPodsThatRanBeforeAPeriodAreDatedFromItsStart(t *testing.T) {
+	js, began := newJobs(nil), time.Now().Add(-time.Minute)
+	for i, after := range []time.Duration{0, 10_700 * time.Millisecond, 10_800 * time.Millisecond} {
+		js.open(readPod(runningPod("a", "x", fmt.Sprint("n", i), 1)), began.Add(after))
+	}
+	period := api.Period{From: began.Add(10 * time.Second), Until: time.Now()}
+	if runs := js.runs("a/job/x", period, true); len(runs) != 2 || !runs[0].Started.Equal(period.From) || runs[0].Nodes != "n0" {
+		t.Errorf("the runs are %+v", runs)
+	}
+}
+
+func TestAPodsShareBeforeAnUnseenResizeIsUnsure(t *testing.T) {
+	began := time.Now().Add(-time.Minute).Truncate(time.Second)
+	stamp := func(after time.Duration) string { return `"` + began.Add(after).Format(time.RFC3339) + `"` }
+	js, p := newJobs(nil), readPod(podFrom(t, `"status": {"startTime": `+stamp(0)+`}, "metadata": {"managedFields": [{"subresource": "resize", "time": `+stamp(40*time.Second)+`}]}`))
+	js.replace([]pod{p}, time.Now())
+	runs := js.runs(p.job, api.Period{From: began.Add(10 * time.Second), Until: time.Now()}, true)
+	if len(runs) != 2 || runs[0].Unsure != "n1" || runs[1].Unsure != "" || runs[1].Started.Unix() != began.Unix()+40 {
+		t.Errorf("the runs are %+v", runs)
 	}
 }

@@ -72,6 +72,16 @@ func stoppedAt(p *corev1.Pod) (stopped time.Time) {
 	return stopped
 }
 
+// resizedAt returns when a pod's requests were last changed in place, or zero.
+func resizedAt(p *corev1.Pod) (at time.Time) {
+	for _, change := range p.ManagedFields {
+		if change.Subresource == "resize" && change.Time != nil {
+			at = later(at, change.Time.Time)
+		}
+	}
+	return at
+}
+
 // endsOf returns a container's present and last runs, if they are over.
 func endsOf(c corev1.ContainerStatus) []*corev1.ContainerStateTerminated {
 	both := []*corev1.ContainerStateTerminated{c.State.Terminated, c.LastTerminationState.Terminated}

@@ -119,20 +119,30 @@ func (t *teller) list(ctx context.Context, last time.Time, isBehind bool) ([]api
 	case t.bookmark == "" || saved.Unregistered != t.unregistered:
 		t.log.Info("the jobs are reconciled", "jobs", len(list.Jobs)-saved.Ignored, "jobs_elsewhere", saved.Ignored, "nodes_elsewhere", scheduler.Shorten(saved.Unregistered, scheduler.MaxName))
 		t.unregistered = saved.Unregistered
+		t.setElsewhere(saved.Unregistered)
+		t.noteOtherRanges(list.Jobs)
 	}
 	if !last.IsZero() { // or every job is dated anyway
-		t.dateMissing(missing, saved.Unregistered, last)
+		t.dateMissing(missing, last)
 	}
 	return before.Jobs, nil
 }
 
+// noteOtherRanges follows news of which nodes are elsewhere. A job's maximum does not yield to its neighbours there.
+func (t *teller) noteOtherRanges(listed []api.JobNotice) {
+	for _, old := range listed {
+		if notice, runs := t.notice(old.ID); runs && notice.JobRange != old.JobRange {
+			t.note(old.ID, time.Now())
+		}
+	}
+}
+
 // dateMissing is for running jobs that the roots have lost since the last list, as when someone ends one by hand. Those on other nodes are always missing.
-func (t *teller) dateMissing(missing map[string]string, unregistered string, since time.Time) {
-	elsewhere, err := hostlist.NewMatcher(unregistered) // it fails if there are none
+func (t *teller) dateMissing(missing map[string]string, since time.Time) {
 	t.marks.Lock()
 	defer t.marks.Unlock()
 	for id, nodes := range missing {
-		if err != nil || !elsewhere.Meets(nodes) {
+		if !t.lacks(nodes) {
 			mark(t.undated, id, since)
 		}
 	}

@@ -32,16 +32,28 @@ func (js *jobs) runs(id string, p api.Period, withUnsure bool) (runs []api.Dated
 		return nil
 	}
 	having := map[*stint]bool{}
-	edges := slices.DeleteFunc(j.edgesWithin(p), func(e edge) bool { return e.unsure && !withUnsure })
-	for _, step := range stepsOf(edges, shortestStep) {
+	edges := slices.DeleteFunc(j.edgesWithin(p), func(e edge) bool { return e.doubt == mayBeGone && !withUnsure })
+	var steps [][]edge
+	if before := countAt(edges, p.From); before > 0 { // no later date may stand for the pods that already ran
+		steps, edges = [][]edge{edges[:before]}, edges[before:]
+	}
+	for _, step := range append(steps, stepsOf(edges, shortestStep)...) {
 		for _, e := range step {
 			if having[e.stint] = true; !e.starts {
 				delete(having, e.stint)
 			}
 		}
-		runs = js.addStep(runs, having, step)
+		runs = js.addStep(runs, having, step, withUnsure)
 	}
 	return runs
+}
+
+// countAt returns how many of the first edges are at a time.
+func countAt(edges []edge, at time.Time) (count int) {
+	for count < len(edges) && edges[count].at.Equal(at) {
+		count++
+	}
+	return count
 }
 
 // stepsOf groups edges that lie within some length of time, or more if there would be too many groups.
@@ -60,11 +72,14 @@ func stepsOf(edges []edge, length time.Duration) (steps [][]edge) {
 }
 
 // addStep takes the stints that a job has after some edges.
-func (js *jobs) addStep(runs []api.DatedRun, having map[*stint]bool, edges []edge) []api.DatedRun {
+func (js *jobs) addStep(runs []api.DatedRun, having map[*stint]bool, edges []edge, withUnsure bool) []api.DatedRun {
 	last, at := len(runs)-1, edges[(len(edges)-1)/2].at
 	ran := last >= 0 && runs[last].Ended.IsZero()
 	var notice api.JobNotice
-	unsure := unsureNodes(having)
+	var unsure string
+	if withUnsure {
+		unsure = unsureNodes(having)
+	}
 	if len(having) > 0 {
 		notice, _ = js.describe(having)
 	}
@@ -104,7 +119,7 @@ func (js *jobs) endOf(id string) (end time.Time) {
 	defer js.mu.Unlock()
 	if j := js.byID[id]; j != nil && len(j.running) == 0 {
 		for _, s := range j.past {
-			if !s.unsure {
+			if s.doubt != mayBeGone {
 				end = later(end, s.until)
 			}
 		}

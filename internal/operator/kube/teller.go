@@ -37,7 +37,7 @@ const (
 // A notice always has its job's whole present state, and one job's notices never overlap. So none needs
 // to be kept: a job that has changed is marked, and a notice that fails only marks it again.
 type teller struct {
-	*jobs
+	*hall
 	server Server
 	roots  Roots
 	log    *slog.Logger
@@ -61,9 +61,9 @@ type teller struct {
 	unregistered string // the nodes that the last list named in vain
 }
 
-func newTeller(js *jobs, server Server, roots Roots, log *slog.Logger) *teller {
+func newTeller(h *hall, server Server, roots Roots, log *slog.Logger) *teller {
 	return &teller{
-		jobs: js, server: server, roots: roots, log: log, queue: workqueue.NewTyped[string](), complaints: rate.Sometimes{Interval: 10 * time.Second},
+		hall: h, server: server, roots: roots, log: log, queue: workqueue.NewTyped[string](), complaints: rate.Sometimes{Interval: 10 * time.Second},
 		untold: map[string]time.Time{}, telling: map[string]time.Time{}, undated: map[string]time.Time{}, refused: map[string]time.Time{}, paidUp: map[string]time.Time{},
 	}
 }

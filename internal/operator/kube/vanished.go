@@ -11,23 +11,32 @@ import (
 )
 
 // A pod that has vanished unseen, and that the API server cannot replay, went between its last sighting and the list that lacks it.
-// That time becomes an unsure stint. The roots then charge neither its job nor the others on its node.
+// That time becomes an unsure stint. The roots then charge neither its job nor the others on its node. So does the time before a resize that nobody saw.
 
-// addUnsure leaves out a time too short for any bill to show.
-func (js *jobs) addUnsure(held use, lastSeen, gone time.Time) {
-	if gone.Sub(lastSeen) <= replayTime {
-		return
+// doubt says what is not known of a stint.
+type doubt uint8
+
+const (
+	mayBeGone  doubt = iota + 1 // its pod went at some time in it
+	mayBeOther                  // its pod had other requests, and was resized at its end
+)
+
+// addUnsure reports whether the time is long enough for any bill to show. Otherwise it adds nothing.
+func (js *jobs) addUnsure(held use, from, until time.Time, why doubt) (added bool) {
+	if until.Sub(from) <= replayTime {
+		return false
 	}
-	s := &stint{use: held, from: lastSeen, until: gone, unsure: true}
+	s := &stint{use: held, from: from, until: until, doubt: why}
 	j := js.jobOf(s.job)
 	j.past, js.past = append(j.past, s), append(js.past, s)
 	js.changed(s, s.from)
+	return true
 }
 
 func unsureNodes(having map[*stint]bool) string {
 	var nodes []string
 	for s := range having {
-		if s.unsure {
+		if s.doubt != 0 {
 			nodes = append(nodes, s.node)
 		}
 	}
@@ -53,7 +62,7 @@ func (t *teller) doubtVanished(ctx context.Context, outage api.Period) error {
 		had := t.byID[theirs.ID].nodesAt(outage.From)
 		for _, held.node = range nodes {
 			if !had[held.node] {
-				t.addUnsure(held, outage.From, outage.Until)
+				t.addUnsure(held, outage.From, outage.Until, mayBeGone)
 			}
 		}
 	}

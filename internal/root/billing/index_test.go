@@ -3,6 +3,7 @@ package billing
 import (
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"testing"
 
 	"wattlease/internal/base/ranges"
@@ -47,5 +48,21 @@ func TestASearchAmongManyLargeRunsTakesAFractionOfATurn(t *testing.T) {
 	}
 	if _, known := w.collector.neighbours(w.book.Find(last), Region{ranges.Set{1, 9601}, Period{noon, noon + 1}}); !known || w.collector.work > turnWork/4 {
 		t.Errorf("the search took %d of work", w.collector.work)
+	}
+}
+
+func TestAQuestionLooksOnlyAtTheRevivedRunsOnItsNodes(t *testing.T) {
+	w := newWorld(t)
+	var jobs []Key
+	for node := range uint32(100) {
+		jobs = append(jobs, w.share(Key{strconv.Itoa(int(node)), w.date()}, ranges.Of(node), Stake{GPUs: 1}))
+	}
+	w.entry(func() { w.book.Recover(2, noon, 0) })
+	for _, job := range jobs {
+		w.end(job, 0, Cleared)
+	}
+	w.end(jobs[8], 0, Dated)
+	if found := w.book.index.revivedOn(ranges.Of(7, 8)); len(found) != 1 || found[0].Key != jobs[7] {
+		t.Errorf("it finds %d", len(found))
 	}
 }
