@@ -193,23 +193,21 @@ func (d *Draws) Second(s *state.State, second int64) Second {
 		}
 		all.Sums[name] = totals[name].covering(min(then, now), max(then, now), leases[name])
 	}
-	addMadeUp(s, all.Sums)
+	addUnsensed(s, all.Sums)
 	return all
 }
 
-// addMadeUp counts as unmeasured all that a machine can draw above its floor, if its agent only simulates it by mistake.
-func addMadeUp(s *state.State, sums map[string]wire.Sum) {
+// addUnsensed counts as unmeasured all that a machine can draw above its floor, if nothing is known to limit it and no true sensor reads it.
+func addUnsensed(s *state.State, sums map[string]wire.Sum) {
 	add := func(name string, watts power.Watts) {
 		sum := sums[name]
 		sum.Unmeasured += watts
 		sums[name] = sum
 	}
-	for n := range s.Overdrawn() {
-		if n.MayBeReal() {
-			add("", n.SetAside())
-			for c := range n.Circuit.Outward() {
-				add(c.Name, n.SetAside())
-			}
+	for innermost, watts := range s.Unsensed {
+		add("", watts)
+		for c := range innermost.Outward() {
+			add(c.Name, watts)
 		}
 	}
 }

@@ -98,3 +98,17 @@ func TestAnEnclavesLastSecondsAreNotBookedOnItsNamesake(t *testing.T) {
 		t.Errorf("got %+v", got)
 	}
 }
+
+func TestAMachineThatMayHaveNoLimitIsUnmeasuredAtAllThatItCanDraw(t *testing.T) {
+	var d Draws
+	s := fourNodes(t)
+	before := d.Second(s, 1).Sums
+	for i, mode := range []string{"watch", "enforce"} {
+		s.Apply(uint64(3+i), state.Command{Request: &state.Request{Kind: state.SetHardware, Nodes: "n1", Mode: mode}})
+	}
+	for name, sum := range d.Second(s, 2).Sums {
+		if sum.Unmeasured != before[name].Unmeasured+2000 {
+			t.Errorf("the sum of %q was %v, and is %v", name, before[name], sum)
+		}
+	}
+}

@@ -53,6 +53,9 @@ const (
 func (s *State) Strays() []Stray {
 	all := s.storedStrays()
 	for i, stray := range all {
+		if stray.Cause == StrayRefused && stray.IsBelieved() && s.registered(stray.Node) == nil { // its device only lacks a node that keeps its setting
+			stray.Cause = StrayUnknown
+		}
 		all[i].Cause = s.cause(stray.Node, stray.Cause)
 	}
 	return all

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -36,5 +37,18 @@ func TestALimitIsAppliedAsEarlyAsTheSlowestWriteNeeds(t *testing.T) {
 	const want = 1 + 2*10 + 6 + clockError + commitTime
 	if got := a.restored().WindowAt(calendar.Period{From: 100, Until: 100}).Until - 100; got != want {
 		t.Errorf("it is applied %d s ahead, want %d s", got, want)
+	}
+}
+
+func TestASoundBMCNodeThatIsNotRegisteredIsCalledUnknown(t *testing.T) {
+	redfish, _ := datasheet.Named("redfish")
+	a := newAsked(t)
+	for name, want := range map[string]StrayCause{"new": StrayUnknown, "n001": StrayRefused} {
+		heard := machine(name, 1, 1, 100)
+		heard.Hardware.Timing = redfish.Timing
+		a.hear(heard)
+		if !slices.ContainsFunc(a.Strays(), func(s Stray) bool { return s.Node == name && s.Cause == want }) {
+			t.Errorf("%s is not %s: %+v", name, want, a.Strays())
+		}
 	}
 }
