@@ -71,6 +71,7 @@ func (c *guardFlags) prepare(access parts.Access, log *slog.Logger) (config guar
 		return config, err
 	}
 	config.Node.Watch = access == parts.ReadOnly
+	config.Node.Ungated = os.Getenv("KUBERNETES_SERVICE_HOST") != "" // a kubelet gives that to every pod
 	config.ID, err = machineID(c.Socket)
 	return config, err
 }

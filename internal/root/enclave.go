@@ -17,13 +17,16 @@ import (
 // enclave is the leader's view of one enclave.
 type enclave struct {
 	*state.Enclave
-	leader         *leader
-	lease          *offers.Enclave
-	lines          []*line // its own, and then its parts' by ID
-	measured       uint64  // the roster that their most is for
-	rewired        uint64  // the roster with which it last gained or lost a part
-	rewiredAfter   uint64  // the leader's last offer before that
-	partUnheard    bool    // at the last division, the wants of a shared part were unknown
+	leader       *leader
+	lease        *offers.Enclave
+	lines        []*line // its own, and then its parts' by ID
+	measured     uint64  // the roster that their most is for
+	rewired      uint64  // the roster with which it last gained or lost a part
+	rewiredAfter uint64  // the leader's last offer before that
+
+	silentUngated  map[*state.Node]clock.Time // since when; see ungated.go
+	bootsNoted     clock.Time                 // the time of the readings that last said so
+	partUnheard    bool                       // at the last division, the wants of a shared part were unknown
 	floorSum       floorSum
 	placed         *placement.Enclave
 	readingsWanted clock.Time // when the leader itself last needed new readings; 0 for never

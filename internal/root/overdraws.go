@@ -49,6 +49,7 @@ func (e *enclave) noteOverdraws() {
 		e.leader.noteTrial(n, reading)
 		e.leader.noteHang(n, reading)
 	}
+	e.noteBoots()
 }
 
 // noteAnnouncedOverdraw takes an announcement for a reading, if its machine has no manager to tell. Its device may ignore its floor.

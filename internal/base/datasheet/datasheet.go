@@ -49,7 +49,9 @@ type Sheet struct {
 	Mode Mode `cbor:",omitempty" json:",omitempty" format:"4"`
 	// Only an agent sets this. It simulates because nobody gave it a mode, so it may be running on a real machine that nothing caps.
 	Untold bool `cbor:",omitempty" json:",omitempty" format:"6"`
-	// Only a guard that watches sets this. It is how far above Max the machine may draw under limits that no guard wrote.
+	// Only a guard sets this. It runs in a pod, so after a reboot other pods may run before it does.
+	Ungated bool `cbor:",omitempty" json:",omitempty" format:"7"`
+	// Only a guard that watches or is Ungated sets this. It is how far above Max the machine may draw under limits that no guard wrote.
 	Boost power.Watts `cbor:",omitempty" json:",omitempty" format:"7"`
 }
 

@@ -30,6 +30,8 @@ type Config struct {
 	Boot power.Watts
 	// Watch says that the limits are only pretended. The parts then draw freely, and each reading is split at its limit.
 	Watch bool
+	// Ungated is as in datasheet.Sheet.
+	Ungated bool
 	// Floor is what the node had when the last guard ended. If the node cannot be set to that, its lowest setting is used.
 	Floor power.Watts
 }
@@ -48,7 +50,7 @@ func ConfigOf(found parts.Inventory, rest power.Watts) Config {
 
 // Sheet returns the data sheet of the node as a whole, or why such a node cannot be served.
 func (c Config) Sheet() (datasheet.Sheet, error) {
-	node := datasheet.Sheet{Range: datasheet.Range{Min: c.Rest, Max: c.Rest}, Mode: datasheet.Enforce}
+	node := datasheet.Sheet{Range: datasheet.Range{Min: c.Rest, Max: c.Rest}, Mode: datasheet.Enforce, Ungated: c.Ungated}
 	if c.Watch {
 		node.Mode = datasheet.Watch
 	}
@@ -57,7 +59,7 @@ func (c Config) Sheet() (datasheet.Sheet, error) {
 	}
 	for _, p := range c.Parts {
 		node.Min, node.Max = node.Min+p.Min, node.Max+p.Max
-		if include(p.Device); c.Watch {
+		if include(p.Device); c.Watch || c.Ungated {
 			node.Boost += p.Boost
 		}
 	}

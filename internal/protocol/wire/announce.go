@@ -68,7 +68,7 @@ func (m *Announce) fields(c *codec) {
 	number(c, &m.Followed)
 	number(c, &m.Clock)
 	number(c, &m.Rules)
-	c.flags(&m.Hardware.Untold)
+	c.flags(&m.Hardware.Untold, &m.Hardware.Ungated)
 	c.watts(&m.Hardware.Boost)
 }
 

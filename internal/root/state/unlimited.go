@@ -96,7 +96,7 @@ func (s *State) drawnPastRange(overdraw power.Watts, h *datasheet.Hardware) powe
 
 // unlimitedOf returns the Unlimited that a node's machine takes along when it loses the node's lease.
 func (s *State) unlimitedOf(n *Node, isDown bool) power.Watts {
-	if s.Format() >= Format7 && (n.WasWatched || n.watched() || isDown && s.isBehindBMC(n)) {
+	if s.Format() >= Format7 && (n.WasWatched || n.watched() || n.IsUngated() || isDown && s.isBehindBMC(n)) {
 		return max(n.Unlimited, s.mostDrawn(n.Name, n.Hardware))
 	}
 	return n.Unlimited
@@ -119,9 +119,9 @@ func (s *State) unlimitedOfStray(stray Stray, before power.Watts) power.Watts {
 	return max(before, s.mostDrawn(stray.Node, stray.Hardware))
 }
 
-// StrayAppliesLimits reports whether a stray's agent says that its setting limits the machine.
+// StrayAppliesLimits reports whether a stray's agent says that its setting limits the machine, after a reboot too.
 func (s *State) StrayAppliesLimits(stray Stray) bool {
-	return stray.Hardware != nil && stray.Hardware.Mode != datasheet.Watch && !s.IsUnguardedStray(stray)
+	return stray.Hardware != nil && stray.Hardware.Mode != datasheet.Watch && !stray.Hardware.Ungated && !s.IsUnguardedStray(stray)
 }
 
 // runsAsStray reports whether a node that is added or switched on would get a machine that has been heard.

@@ -43,6 +43,7 @@ type Update struct {
 	Hangs  []Hang        `cbor:",omitempty" format:"5"`
 
 	Keepings []Keeping `cbor:",omitempty" format:"7"`
+	Booting  []string  `cbor:",omitempty" format:"7"` // see ungated.go
 
 	Misdated uint64 `cbor:",omitempty" format:"5"` // as in Machine
 
@@ -71,7 +72,7 @@ type Progress struct {
 // Empty reports whether the update has nothing but leases.
 func (u *Update) Empty() bool {
 	items := len(u.Counted) + len(u.Assignments) + len(u.Progress) + len(u.Heard) + len(u.Overheard) + len(u.KeysUnused) + len(u.Handovers) + len(u.Overdraws) + len(u.Strays) + len(u.Moves)
-	return items+len(u.Fallen)+len(u.Trials)+len(u.Keepings)+len(u.Hangs)+len(u.Watching.Draws) == 0 && u.Feed == 0 && u.Quiet == 0 && !u.Proves && u.Ramped == 0 && len(u.Halls)+len(u.HallLoads) == 0 && u.Tie == nil && u.Misdated == 0 && !u.HasReal
+	return items+len(u.Fallen)+len(u.Trials)+len(u.Keepings)+len(u.Booting)+len(u.Hangs)+len(u.Watching.Draws) == 0 && u.Feed == 0 && u.Quiet == 0 && !u.Proves && u.Ramped == 0 && len(u.Halls)+len(u.HallLoads) == 0 && u.Tie == nil && u.Misdated == 0 && !u.HasReal
 }
 
 func (s *State) update(u *Update) {
@@ -102,6 +103,7 @@ func (s *State) update(u *Update) {
 	s.recordOverdraws(u.Overdraws)
 	s.recordTrials(u.Trials)
 	s.recordHangs(u.Hangs)
+	s.recordBoots(u.Booting)
 	s.recordStrayOverdraws(u.Strays)
 	s.addWatching(u.Watching)
 	if u.HasReal {

@@ -37,7 +37,7 @@ func (n *node) Sense() *device.Reading { return &n.reading }
 // Describe implements device.Device.
 func (n *node) Describe() datasheet.Hardware {
 	described := n.sheet.Described(n.id)
-	described.Mode = n.mode
+	described.Mode, described.Ungated = n.mode, n.ungated
 	if n.hidesSettle {
 		described.Settle = 0
 	}

@@ -45,6 +45,7 @@ type node struct {
 
 	mode    datasheet.Mode // of its guard, if it has one
 	untold  bool           // as in datasheet.Sheet
+	ungated bool           // likewise
 	guard   *guarded       // nil unless it is made of parts
 	waits   bool           // its agent does, to be admitted by that guard
 	hangs   []clock.Time   // the ends of those that are on

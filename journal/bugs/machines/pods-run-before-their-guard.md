@@ -1,0 +1,15 @@
+# Pods ran before their guard
+
+**Found by** a reading of the manual, by a model. It was a known issue with no script.
+
+**How it showed.** A node whose guard runs as a DaemonSet rebooted. Its kubelet started a job first, and the draw passed an enforced 5.4 kW by 1.7 kW until the guard ran.
+
+**Cause.** A silent node counted at its last setting. That is right only if something keeps jobs waiting at boot, as the package's unit does.
+
+**Fix.** A guard sees that it runs in a pod, and says so in its data sheet. Such a machine counts at all that it can draw once it has been silent for a lease, and after `node on` or a removal. Its next confirmed limit ends that.
+
+A taint was no option: a kubelet restarts the pods that are bound to its node, whatever the scheduler would do.
+
+**Cost.** A silent node of this kind takes its whole range from the others, beside the setting that its hold keeps. So does one whose pod is replaced slowly. The fix assumes that no machine boots and starts a job within 10 s.
+
+**Tests.** `TestRoomIsMadeForAnUngatedNodeThatMayBeBooting`; script `pods-run-before-their-guard`.
