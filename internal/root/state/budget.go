@@ -99,7 +99,8 @@ func (s *State) roomBeside(limit power.Watts, floors floorSums) power.Watts {
 		return 0
 	}
 	kept := floors.needed
-	if kept > limit { // the floors that wait cannot be reserved, so no watt is kept for those that no device can have yet
+	quarantined := floors.untested > 0 && s.Format() >= Format7                   // its test must not wait for floors that wait for it
+	if kept > limit || quarantined && kept+floors.aside+floors.untested > limit { // the floors that wait cannot be reserved, so no watt is kept for those that no device can have yet
 		kept -= floors.unmade
 		if s.Format() >= Format5 { // but a device that ignores its grants may draw them already
 			kept += min(floors.unheld, floors.unmade)

@@ -102,6 +102,7 @@ func (c *checker) cannotBeTested(n *node) bool {
 		crowded = crowded || s.CircuitEnforcement(circuit).Standing == state.Over
 	}
 	test := n.setting.Floor + n.sheet.Span()/8
+	crowded = crowded || s.Floors()+n.sheet.Span()/8 > s.Ceiling() // a floor that waits may stand in for its reserve
 	narrow := min(cmp.Or(askedOf(saved).Max, power.Max), saved.Range().Max) < test
 	return n.demand() < test || (crowded || narrow) && n.setting.At(n.now()) < test
 }

@@ -184,3 +184,15 @@ func TestAFloorThatWaitsHidesNoneOfATrialsRange(t *testing.T) {
 	s.save(floorOf("n1", lowest+900))
 	s.demandNeverEnforced(lowering)
 }
+
+func TestAFloorThatWaitsForAQuarantineLeavesRoomForItsTest(t *testing.T) {
+	s, obey := newTrialScript(t)
+	s.save(state.Request{Kind: state.SetCap, Watts: 4*lowest + 1000})
+	s.setDemand(s.node(1), highest)
+	s.wait(10 * time.Second)
+	floors := s.save(state.Request{Kind: state.SetFloor, Nodes: "n2", Watts: lowest + 990})
+	obey()
+	if !s.await(time.Minute, func() bool { return s.log.state.Enforced(floors) }) {
+		t.Errorf("the floor still waits: %s", s.potentials())
+	}
+}
