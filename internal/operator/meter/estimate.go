@@ -86,7 +86,9 @@ func (m *Meter) bearing(r reading) time.Duration {
 func (s span) middle() clock.Time { return s.from.Add(s.length() / 2) }
 
 // possible returns all the time that a reading may cover.
-func (m *Meter) possible(r reading) span { return span{r.ended.from.Add(-m.Sample), r.ended.to} }
+func (m *Meter) possible(r reading) span {
+	return span{r.ended.from.Add(-r.stood - m.Sample), r.ended.to}
+}
 
 // atLeast returns the least that the meter sees of nodes whose sensors read some watts.
 func (m *Meter) atLeast(nodes float64) float64 { return nodes * (1 + m.Overhead) * (1 - m.NodeError) }

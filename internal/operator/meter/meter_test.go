@@ -334,7 +334,7 @@ func TestWhichValuesCountAsNew(t *testing.T) {
 		"an old sample among new": {true, false, func(s int) []meter.Value { return []meter.Value{scraped(s), stuck(s)} }},
 	} {
 		load, doubt := follow(meter.Terms{Sample: 5 * time.Second, Steady: c.steady}, c.values)
-		if (doubt == nil) != c.believed || c.believed && load > 10*kW+1+2*rise {
+		if (doubt == nil) != c.believed || c.believed && load > 10*kW+1+2*rise+rise/16 {
 			t.Errorf("%s: the load is %v, and the doubt %v", name, load, doubt)
 		}
 	}

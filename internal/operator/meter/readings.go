@@ -25,14 +25,16 @@ const (
 type reading struct {
 	watts   float64
 	ended   span
-	scraped bool  // it may be a mean over much less than one Sample
-	fault   error // of the poll after it. The meter may have failed within this reading's time
+	scraped bool          // it may be a mean over much less than one Sample
+	stood   time.Duration // for up to so long the meter may have held it before it was scraped
+	fault   error         // of the poll after it. The meter may have failed within this reading's time
 }
 
 // part is the last of one of a meter's values, and the widest span in which the meter can first have given that.
 type part struct {
 	Value
 	appeared span
+	stood    time.Duration // as in a reading
 }
 
 type readings struct {
@@ -59,7 +61,7 @@ func (m *Meter) Read(began, now clock.Time, values []Value) {
 	if len(m.parts) != len(values) { // nobody knows for how long the first have stood
 		m.parts = make([]part, len(values))
 		for i, v := range values {
-			m.parts[i] = part{v, span{now.Add(-remembered), now.Add(-remembered)}}
+			m.parts[i] = part{Value: v, appeared: span{now.Add(-remembered), now.Add(-remembered)}}
 		}
 	}
 	r, news := reading{watts: Sum(values), ended: span{clock.Never, math.MinInt64}}, false
@@ -75,7 +77,7 @@ func (m *Meter) Read(began, now clock.Time, values []Value) {
 		} else {
 			m.followPolled(p, v, span{began, now})
 		}
-		news, r.scraped = news || p.appeared != before, r.scraped || v.isScraped()
+		news, r.scraped, r.stood = news || p.appeared != before, r.scraped || v.isScraped(), max(r.stood, p.stood)
 		r.ended = span{min(r.ended.from, p.appeared.from.Add(-m.Late)), max(r.ended.to, p.appeared.to.Add(-m.Late))}
 	}
 	m.polled = began
@@ -118,6 +120,9 @@ func (m *Meter) followScraped(p *part, v Value, now clock.Time) {
 	}
 	if m.Steady || p.differsFrom(v) {
 		p.appeared = span{min(v.Scrape.From, p.Scrape.From.Add(since)), min(max(v.Scrape.To, p.Scrape.To.Add(since)), now)}
+		if p.stood = m.Sample; p.differsFrom(v) {
+			p.stood = min(since, m.Sample)
+		}
 		if since > m.Sample*3/2 && p.differsFrom(v) { // the meter may have given it before a scrape that was missed
 			p.appeared.from = min(p.appeared.from, p.Scrape.From)
 		}

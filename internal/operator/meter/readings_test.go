@@ -61,6 +61,18 @@ func TestASteadyMetersRepeatIsAsOldAsItsSample(t *testing.T) {
 	})
 }
 
+func TestAScrapeMayFindAReadingThatIsASampleOld(t *testing.T) {
+	const sample = 15
+	expectCover(t, meter.Terms{Sample: sample * time.Second}, func(second int) []meter.Value {
+		scraped := second / sample * sample // just before the meter's next reading
+		var watts float64
+		for back := range sample {
+			watts += chillers(max(scraped-sample-back, 0)) / sample
+		}
+		return []meter.Value{scrapedAt(watts+float64(scraped), scraped+1, 0)}
+	})
+}
+
 func TestAServerThatIsSetBackGivesNoNews(t *testing.T) {
 	const at, by = 70, 60
 	expectCover(t, meter.Terms{Sample: time.Second}, func(second int) []meter.Value {

@@ -59,7 +59,7 @@ func (m *Meter) addBound(b bound) {
 	}
 	m.latest, m.before = m.latest[:0], math.Inf(1)
 	for _, w := range m.windows {
-		if b.ended.from.Sub(w.end) < RiseWithin/2+2*m.Sample {
+		if b.ended.from.Sub(w.end)-b.stood < RiseWithin/2+2*m.Sample {
 			m.before = min(m.before, w.watts-m.Error*b.watts)
 		}
 	}
@@ -72,7 +72,7 @@ func (m *Meter) addBound(b bound) {
 			for i, watts := range b.most {
 				means[i] += w.weight(back) * watts
 			}
-			w.end = min(w.end, b.ended.from.Add(time.Duration(back)*m.Sample-m.LateError))
+			w.end = min(w.end, b.ended.from.Add(time.Duration(back)*m.Sample-b.stood-m.LateError))
 			shown = showing{shown.meter + w.weight(back)*b.watts, shown.nodes + w.weight(back)*(b.watts-b.likely)}
 		}
 		if w.watts = slices.Max(means[:]) + m.misplaced(&w); w.watts < 0 {

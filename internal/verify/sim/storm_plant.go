@@ -65,7 +65,7 @@ func drawPlant(r *rand.Rand) *plant {
 	p.dip = min(oneOf(0.3, 1, 2.5, 10), p.period/2)
 	switch {
 	case p.scraped:
-		p.build.Mean = min(oneOf(0.2, 0.5, 1, 1), p.sample)
+		p.build.Mean = min(oneOf(0.2, 0.5, 1, 15), p.sample)
 	case r.IntN(3) == 0:
 		p.build.PerMean = 5
 	}
@@ -109,8 +109,8 @@ func (p *plant) install(played *playback) {
 	m := played.metering
 	server := &feed.Server{Meter: m.feed, Ahead: time.Hour}
 	m.feed.Build, m.terms.Steady, m.terms.Overhead = p.build, p.steady, p.overhead
-	if p.scraped { // a scrape finds a reading that is up to one mean old
-		m.terms.Late, m.terms.LateError, m.poll = p.late+p.build.Mean/2, p.build.Mean/2, server.Poll
+	if p.scraped { // a scrape finds a reading that is up to one mean old, and the file does not say so
+		m.poll = server.Poll
 		m.every(p.sample, func() { server.Scrape(m.now) })
 	}
 	m.once(func() bool { return m.zero != 0 }, func() {
