@@ -5,6 +5,7 @@ import (
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
+	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/wire"
 )
 
@@ -81,10 +82,19 @@ func (c *conduct) relapse() {
 	c.extension = min(max(2*(probation+c.extension), pause*5/4)-probation, maxRelapse)
 }
 
+// skip leaves a gap in the readings out of the probation. One that outlasts a lease begins it anew.
+func (c *conduct) skip(span, gap time.Duration) {
+	if c.obedient == clock.Never || gap > span+lease.NodeTerm {
+		c.obedient = clock.Never
+	} else {
+		c.obedient = c.obedient.Add(gap)
+	}
+}
+
 // judge takes in a reading that stands for some time, and by which the node drew at least so much.
 func (c *conduct) judge(at clock.Time, span time.Duration, drawn, bound power.Watts, possible bool) {
 	if at.Sub(c.judged) > span+stalledAfter && !c.within { // the node may have drawn anything while it was not read
-		c.obedient = clock.Never
+		c.skip(span, at.Sub(c.judged))
 	}
 	c.judged = at
 	if drawn > bound {

@@ -234,3 +234,15 @@ func TestAnOverdrawThatNoSensorSawBringsNoTrial(t *testing.T) {
 		}
 	}
 }
+
+func TestAProbationEndsThoughItsAgentKeepsStalling(t *testing.T) {
+	b := newBench()
+	b.drawFor(time.Second, 3100)
+	for range 3 {
+		b.drawFor(probation/2, 1200)
+		b.now = b.now.Add(2 * stalledAfter)
+	}
+	if b.drawFor(time.Second, 1200); !b.last().Within {
+		t.Errorf("%+v", b.last())
+	}
+}

@@ -156,7 +156,7 @@ func (s *State) waitsFor(p Pending, name string) bool {
 	case AddNodes, NodesOn: // they are powered only afterwards, so no device can answer
 		return !s.mayBePowered(n) || s.roomIsTaken(n, p.Revision)
 	case SetFloor, SetHardware, SetJobPriority:
-		disobeys := n.Overdraw != 0
+		disobeys := p.isDisobeyedBy(n, s.Format())
 		if p.changesNoFloor() { // so it needs no room
 			return disobeys || n.Unconfirmed
 		}
@@ -184,7 +184,7 @@ func (s *State) relapsed(p Pending) []string {
 	if !p.changesNoFloor() || s.Format() < Format5 {
 		return s.Waiting(p)
 	}
-	return slices.DeleteFunc(s.Waiting(p), func(name string) bool { return s.nodes[name].Overdraw == 0 })
+	return slices.DeleteFunc(s.Waiting(p), func(name string) bool { return !p.isDisobeyedBy(s.nodes[name], s.Format()) })
 }
 
 // prunePending looks at each change only as far as its first waiting node, so

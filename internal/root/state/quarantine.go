@@ -44,6 +44,20 @@ func (stray Stray) Untested() power.Watts {
 	return (&Node{OnTrial: stray.OnTrial, Overdraw: stray.Overdraw, Hardware: stray.Hardware}).untestedAbove(stray.Floor)
 }
 
+// isDisobeyedBy reports whether the node is above its setting, or is in quarantine and so may pass a maximum that p sets.
+func (p *Pending) isDisobeyedBy(n *Node, format Format) bool {
+	if n.Overdraw != 0 || !n.OnTrial || n.Hardware == nil || format < Format7 {
+		return n.Overdraw != 0
+	}
+	var maximum power.Watts
+	if p.Kind == SetJobPriority && p.Range != nil {
+		maximum = n.JobRange().Max
+	} else if p.Kind == SetHardware && p.Spared&maxGoal == 0 {
+		maximum = n.Range().Max
+	}
+	return 0 < maximum && maximum < n.Hardware.Max
+}
+
 // withTrial completes a node's sums, after withOverdraw. Its manager keeps only the registered range, so the roots set the rest aside.
 func (f floorSums) withTrial(n *Node) floorSums {
 	all := n.untestedAbove(f.needed)

@@ -192,3 +192,16 @@ func TestAQuarantineOutlastsARestoreAndARestartOfItsAgent(t *testing.T) {
 		t.Error("the roots know of no quarantine")
 	}
 }
+
+func TestALowerMaximumIsNotEnforcedOverAQuarantine(t *testing.T) {
+	s, obey := newTrialScript(t)
+	revision := s.save(state.Request{Kind: state.SetHardware, Nodes: "n[1-2]", Max: 2000})
+	enforced := func() bool { return s.log.state.Enforced(revision) }
+	if s.await(reuseLimit, enforced) {
+		t.Fatal("it is enforced while the device is stuck")
+	}
+	obey()
+	if s.setDemand(s.node(1), highest); !s.await(time.Minute, enforced) {
+		t.Error("it is not enforced once the device has passed")
+	}
+}
