@@ -214,7 +214,7 @@ type JobOwner struct {
 type StartJob struct {
 	Change
 	JobNotice
-	Resize bool `json:"resize,omitempty" doc:"If the job runs and keeps any of its nodes, its run goes on with these. Otherwise other nodes begin another run"`
+	Resize bool `json:"resize,omitempty" doc:"If the job runs and keeps any of its nodes, its run goes on with these. Otherwise other nodes begin another run. One that ended within ten minutes keeps what an operator chose for it"`
 }
 
 // EndJob announces a job's end. Ending a job that is not known succeeds.

@@ -125,12 +125,32 @@ func (j *Job[N]) PinnedFor(owner billing.Owner) bool {
 }
 
 // KeepPins gives the job what an operator chose for an earlier run of it.
-func (j *Job[N]) KeepPins(old *Job[N]) {
-	if old.Pinned {
-		j.Priority, j.Pinned = old.Priority, true
+func (j *Job[N]) KeepPins(old *Job[N]) { j.Pin(old.Pins()) }
+
+// Pins are what an operator has chosen for a job. Either may be nil.
+type Pins struct {
+	Priority *power.Priority `cbor:",omitzero"`
+	Range    *power.JobRange `cbor:",omitzero"`
+}
+
+// Pins returns the job's.
+func (j *Job[N]) Pins() (pins Pins) {
+	if j.Pinned {
+		pins.Priority = new(j.Priority)
 	}
-	if old.RangePinned {
-		j.Range, j.RangePinned = old.Range, true
+	if j.RangePinned {
+		pins.Range = new(j.Range)
+	}
+	return pins
+}
+
+// Pin gives the job an operator's choices.
+func (j *Job[N]) Pin(pins Pins) {
+	if pins.Priority != nil {
+		j.Priority, j.Pinned = *pins.Priority, true
+	}
+	if pins.Range != nil {
+		j.Range, j.RangePinned = *pins.Range, true
 	}
 }
 

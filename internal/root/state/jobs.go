@@ -87,6 +87,9 @@ func (s *State) planStartJob(r *Request) (func(), *Refusal) {
 	if old == nil {
 		refusal = s.checkJobCount(len(s.jobs) + 1)
 	}
+	if old == nil && r.Resize {
+		s.restorePins(j, r.At)
+	}
 	if r.SetsRange() {
 		refusal = cmp.Or(refusal, s.checkRanges(j), s.checkPinnedRange(r))
 	}

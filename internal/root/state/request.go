@@ -125,6 +125,7 @@ func (s *State) request(r *Request) Result {
 		r.was = s.former(r)
 		change()
 		s.awaitPriority(r)
+		s.keepPins(r)
 	}
 	result := Result{Revision: s.Revision, Refusal: refusal, Arrived: r.Arrived}
 	result.Serial = s.rotatedSerial(r, result)

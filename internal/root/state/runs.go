@@ -29,6 +29,8 @@ type runs struct {
 	RelistedBy int64         `cbor:",omitempty" format:"6"` // the date of that list, if it did so in a part and nothing had overtaken it
 	Deferred   []deferredJob `cbor:",omitempty"`            // replaced whole
 
+	Pins []endedPins `cbor:",omitempty" format:"7"` // replaced whole
+
 	LastList bookkeeping.LastList `cbor:",omitzero"`
 	Bookmark string               `cbor:",omitempty"` // how far the scheduler's accounting has been read, in its reader's words
 }
