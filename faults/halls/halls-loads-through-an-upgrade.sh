@@ -17,8 +17,8 @@ loads_fit() {
 all_work() { [ "$(at "$1" root list --json 2>/dev/null | jq 'all(.state == "leader" or .state == "follower")')" = true ]; }
 upgrade() {
 	sleep 2; : >"$D/peak.log"; bg peak python3 "$(dirname "$0")/peak.py" 180000; within 10 grep -q 'watching 128' "$D/peak.log" || unfit "the devices are not watched"
-	for n in 1 2 3; do
-		stop "$1$n"; RUNTIME_DIRECTORY=$RUNTIME_DIRECTORY/$1$n bg "$1$n" "$WL" root --cluster "$D/$1" --id $n --data "$D/$1-data-$n"
+	for n in $(at "$1" root list | awk '$3 == "follower" { print $1 } $3 == "leader" { last = $1 } END { print last }'); do # a new leader of 0.6.0 forgets its load
+		stop "$1$n"; RUNTIME_DIRECTORY=$RUNTIME_DIRECTORY/$1$n bg "$1$n" "$WL" root --cluster "$D/$1" --id "$n" --data "$D/$1-data-$n"
 		sleep 1; within 20 all_work "$1" || unfit "the roots of $1 do not all work"
 	done
 	sleep 5; stop peak; grep '^over' "$D/peak.log" && exit 1

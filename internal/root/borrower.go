@@ -39,14 +39,15 @@ type borrower struct {
 	rival rival
 	ahead int64 // by how many milliseconds the hall's clocks are ahead of the site's
 
-	rivals   *allocate.Rivals  // as the site last told, or nil; it is replaced whole
-	site     *wire.SiteCeiling // likewise
-	word     *wire.SiteWord    // likewise
-	siteMade uint64            // the site's RoomMade, as told with the word
-	credit   wire.Credit       // the newest that the site has told
-	awaited  awaitedLoads
-	census   state.Census
-	censusAt uint64 // the state's Changed
+	rivals     *allocate.Rivals  // as the site last told, or nil; it is replaced whole
+	site       *wire.SiteCeiling // likewise
+	word       *wire.SiteWord    // likewise
+	siteMade   uint64            // the site's RoomMade, as told with the word
+	credit     wire.Credit       // the newest that the site has told
+	awaited    awaitedLoads
+	uncredited power.Watts // as of the last entry
+	census     state.Census
+	censusAt   uint64 // the state's Changed
 
 	demand, told allocate.Demand // as of the last rebalance, and in the last summary
 	spare        power.Watts     // what the base left above the floors, at the last rebalance
@@ -72,6 +73,7 @@ func (l *leader) followTie() {
 	case tie.Unanswered && tie.Declared != l.borrower.last.Terms.Declared: // the site was not to blame if the last ticket was of no use
 		l.borrower.asked = 0
 	}
+	l.borrower.followPayments()
 }
 
 // session names this leader to the site. Its Run is the rank that state/joining.go describes.
@@ -235,6 +237,7 @@ func (b *borrower) followDemand(claims []allocate.Claim, most power.Watts) {
 	}
 	b.demand.Sum(claims, b.spare, most)
 	b.demand.PutFirst(b.offer.Minimum - s.Floors() - b.spare)
+	b.askForPayments()
 	var all allocate.Demand
 	all.Sum(claims, 0, power.Max)
 	b.usable = s.Floors() + all.Fixed + all.Wants.At(water.TierSpare)

@@ -48,3 +48,25 @@ func (b *borrower) describeLoads(m *wire.HallPing) {
 		m.Credit, m.Unpaid = wire.Credit{Watts: s.Credit(), Version: s.Tie.Credit.Version}, max(s.Schedule.Loaded-b.loan.CanPay(), 0)
 	}
 }
+
+// followPayments comes after each entry. What the nodes give up for a load is in transit, so a ramp lets them have it back when the credit comes.
+func (b *borrower) followPayments() {
+	if b == nil {
+		return
+	}
+	l, paid := b.leader, b.leader.state.Uncredited()
+	if b.loan.Stage() == offers.Borrowing {
+		l.ramp.transits.add(l.passed, paid-b.uncredited)
+	}
+	b.uncredited = paid
+}
+
+// askForPayments adds to the demand what the loads take of the loan, as the nodes get only the rest.
+func (b *borrower) askForPayments() {
+	paid := int64(b.leader.state.PaidFromLoan())
+	for knot, watts := range &b.demand.Wants {
+		if watts > 0 {
+			b.demand.Wants[knot] += paid
+		}
+	}
+}

@@ -77,6 +77,7 @@ type tenure struct {
 	ping       wire.HallPing // the last from its leader
 	pinged     clock.Time    // when that came
 	raise      creditRaise
+	told       toldCredit
 	rival      rival
 }
 

@@ -18,7 +18,7 @@ func (b *borrower) fairLoan(allowed power.Watts) power.Watts {
 		return allowed
 	}
 	l := b.leader
-	fair := min(b.spare+b.demand.Fixed+b.demand.Wants.At(b.offer.Offer.Level), l.cap.Headroom())
+	fair := min(b.spare-l.state.PaidFromLoan()+b.demand.Fixed+b.demand.Wants.At(b.offer.Offer.Level), l.cap.Headroom())
 	if allowed < l.headroom() { // a ramp binds
 		return min(fair, allowed)
 	}
@@ -32,7 +32,7 @@ func (b *borrower) followAsks() {
 	}
 	machine := &b.leader.cap
 	if b.ask = (wire.Ask{}); machine.asked != 0 && machine.someBudget {
-		b.ask = wire.Ask{Watts: max(min(machine.asked, machine.Headroom())-b.spare, 1), Held: max(machine.Held()-b.spare, 0)}
+		b.ask = wire.Ask{Watts: max(min(machine.asked, machine.Headroom())-b.spare+b.leader.state.PaidFromLoan(), 1), Held: max(machine.Held()-b.spare, 0)}
 		machine.Short = machine.Short || b.offer.Offer.Short && b.loan.Stage() == offers.Borrowing
 	}
 }

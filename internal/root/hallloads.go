@@ -32,7 +32,7 @@ func (l *leader) changedHallLoads(now clock.Time) (changed []state.HallLoads) {
 			if due == nil && next.WhenSilent > 0 {
 				due, fitsNow = l.dueCredits(now, countedLoads, state.Worst), l.dueCredits(now, countedLoads, state.Now)
 			}
-			next.Credit = e.nextCredit(credit, due[e])
+			next.Credit = e.nextCredit(now, credit, due[e])
 			next.Credit.Paid = max(fitsNow[e]-due[e], 0)
 		}
 		if next.Loads != saved || next.Credit != (state.CreditUpdate{Watts: credit.Published.Watts, Held: credit.Held, Paid: credit.Paid}) || s.IsOutdated(credit) {
@@ -128,15 +128,19 @@ type creditRaise struct {
 }
 
 // nextCredit moves a hall's credit towards what is due.
-func (e *enclave) nextCredit(c state.LoadCredit, due power.Watts) state.CreditUpdate {
+func (e *enclave) nextCredit(now clock.Time, c state.LoadCredit, due power.Watts) state.CreditUpdate {
 	s, ping, raise := e.leader.state, &e.tenure.ping, &e.tenure.raise
 	next := state.CreditUpdate{Watts: c.Published.Watts, Held: c.Held}
-	isOld := ping.Serial != 0 && !ping.KeepsCredit // it acknowledges nothing
-	acknowledged := ping.Credit.Version == c.Published.Version || isOld
-	if acknowledged {
-		next.Held = min(c.Held, max(ping.Unpaid, next.Watts))
-	} else { // which is news only after a recovery or an upgrade
+	acknowledged, unpaid := ping.Credit.Version == c.Published.Version, ping.Unpaid
+	if ping.Serial != 0 && !ping.KeepsCredit {
+		acknowledged, unpaid = e.inferAcknowledgement(now, c.Published)
+	}
+	acknowledged = acknowledged && c.Published.IsKept()
+	switch {
+	case !acknowledged: // which is news only after a recovery or an upgrade
 		next.Held = max(c.Held, ping.Credit.Watts)
+	case e.tenure.summary.Roster >= ping.Revision: // an older summary may not say that the hall's cuts are unproven
+		next.Held = min(c.Held, max(unpaid, next.Watts))
 	}
 	fits := min(due, max(c.Held+s.RoomForCredits(), next.Watts))
 	switch {
@@ -155,6 +159,22 @@ func (e *enclave) nextCredit(c state.LoadCredit, due power.Watts) state.CreditUp
 		}
 	}
 	return next
+}
+
+// toldCredit is one that a hall of 0.6.0 has been told of since some time, with no break in the link.
+type toldCredit struct {
+	wire.Credit
+	since clock.Time
+}
+
+// inferAcknowledgement is for a hall that sends none. It has the credit once it has gone on borrowing for longer than it would without the site's answers.
+func (e *enclave) inferAcknowledgement(now clock.Time, credit wire.Credit) (acknowledged bool, unpaid power.Watts) {
+	t := &e.tenure
+	if t.told.Credit != credit || t.hall.Alone || t.unanswered || !e.heardLately(now) {
+		t.told = toldCredit{credit, now}
+	}
+	unused := max(e.Hall.Floors()+e.Offer-t.summary.Totals.Setting, 0)
+	return now.Sub(t.told.since) > offers.GiveUpAfter, max(t.ping.Loads.Counted-unused, 0)
 }
 
 // tellOfLoads completes the answer to a ping of the hall.

@@ -226,7 +226,9 @@ func (r *Root) answerPing(now clock.Time, from netip.AddrPort, m *wire.HallPing)
 		told := wire.CeilingForHall{HallID: m.HallID, SiteCeiling: siteCeiling(&r.state.Machine), SiteWord: wire.SiteWord{Falls: nextFall(&r.state.Machine)}}
 		if e := r.leader.byName[m.Hall]; e != nil && e.Hall.Serial == m.Serial {
 			e.tellOfLoads(now, m, &told)
-			told.Most = max(e.Hall.Floors()+r.state.Headroom()-told.Unfit, 1)
+			if !r.state.HeldByRecovery() && !r.state.CapUnnamed() {
+				told.Most = max(e.Hall.Floors()+r.state.Headroom()-told.Unfit, 1)
+			}
 		}
 		r.out.Send(from, &told)
 	}

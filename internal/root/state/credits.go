@@ -37,8 +37,12 @@ type CreditUpdate struct {
 // CreditOf returns a site's record of a hall's credit. Its version is zero while a site that was upgraded has yet to publish one.
 func (s *State) CreditOf(hall string) LoadCredit {
 	l, found := s.Schedule.Load(hallLoadPrefix + hall)
-	if !found && s.Format() >= Format7 {
+	switch {
+	case s.Format() < Format7:
+	case !found:
 		l.Credit.Published.Version = s.FenceAt(1)
+	case !l.Credit.Published.IsKept(): // the hall may still go by the site's last word
+		l.Credit.Held = l.WhenSilent()
 	}
 	return l.Credit
 }
@@ -84,6 +88,9 @@ func (s *State) creditAfter(c LoadCredit, u CreditUpdate) LoadCredit {
 	}
 	if watts != c.Published.Watts || s.IsOutdated(c) {
 		c.Published = wire.Credit{Watts: watts, Version: s.FenceAt(s.Revision)}
+	}
+	if max(u.Held, watts) < c.Held { // the hall may have cut its nodes for that, which its sensors must show
+		s.proofs.lastFall = s.Revision
 	}
 	c.Held, c.Paid = max(u.Held, watts), u.Paid
 	return c

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"wattlease/internal/base/clock"
 	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/wire"
@@ -264,4 +265,62 @@ func TestALoanThatABaseHasBecomeNeitherSpendsALoadsRoomNorGrowsWhenThatEnds(t *t
 	s.wait(time.Second / 2)
 	s.read(s.east, 0)
 	s.wait(loweringLimit)
+}
+
+func TestARampedHallHasItsWattsBackWithItsCredit(t *testing.T) {
+	s := newSiteScript(t, "ideal", 0)
+	s.askOf(s.west, state.Request{Kind: state.SetCap, Watts: hallBase})
+	for _, kind := range []state.Kind{state.SetFeed, state.SetCap} {
+		s.askOf(s.east, state.Request{Kind: kind, Watts: 2 * siteCap})
+		s.save(state.Request{Kind: kind, Watts: 2 * siteCap})
+	}
+	s.reach(4*highest, hallBase)
+	s.askOf(s.east, state.Request{Kind: state.SetRamp, Ramp: 600})
+	s.wait(loweringLimit)
+	s.enforceLoad(s.east, 4000)
+	if s.wait(2 * time.Second); !s.east.has(4 * highest) {
+		t.Fatalf("the halls have only %v", s.allSettings())
+	}
+}
+
+func TestACreditPassesToAnotherHallOnlyOnceTheSensorsShowTheCuts(t *testing.T) {
+	s := newSiteScript(t, "ideal", 0)
+	s.enforce(state.Request{Kind: state.SetBase, Name: s.west.name, Watts: 4 * lowest})
+	s.leaveAboveBases(700 - hallSpare)
+	s.enforceLoad(s.east, 700)
+	s.wait(time.Second)
+	s.reach(hallBase, 4*lowest)
+	for _, n := range s.east.world.nodes[:4] {
+		s.east.disobey(n)
+	}
+	if s.isEnforcedIn(s.west, s.read(s.west, 700)) {
+		t.Fatal("it is called enforced")
+	}
+}
+
+func TestTheCreditOfAHallThatKeepsNoneIsFreedOnlyOnceItMustHaveHeard(t *testing.T) {
+	s := newSiteScript(t, "ideal", 0, func(s *siteScript) { s.east.upgradedAt = clock.Never })
+	s.enforce(state.Request{Kind: state.SetBase, Name: s.west.name, Watts: 4 * lowest})
+	s.leaveAboveBases(700 - hallSpare)
+	s.enforceLoad(s.east, 700)
+	s.wait(loweringLimit)
+	s.reach(hallBase, 4*lowest)
+	heal := s.lose(s.site.link(s.east))
+	reading := s.read(s.west, 700)
+	if s.wait(loweringLimit); s.isEnforcedIn(s.west, reading) || s.east.log.state.Format() != state.Released {
+		t.Fatal("it is called enforced, or the hall was upgraded")
+	}
+	if heal(); !s.isEnforcedIn(s.west, reading) {
+		t.Fatal("it waits for good")
+	}
+}
+
+func TestAHallRefusesNoJobsMinimumBecauseItsSiteIsBeingRestored(t *testing.T) {
+	s := newSiteScript(t, "ideal", 0)
+	s.restore(s.log.state.Snapshot(), siteCap)
+	s.wait(2 * loweringLimit)
+	s.askOf(s.east, state.Request{Kind: state.StartJob, Name: "j", Nodes: "n[1-4]"})
+	if result := s.askOf(s.east, state.Request{Kind: state.SetJobRange, Name: "j", NewRange: state.RangeChange{Min: new(power.Watts(2000))}}); result.Refusal != nil {
+		t.Fatal(result.Refusal.Message)
+	}
 }

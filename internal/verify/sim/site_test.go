@@ -28,7 +28,7 @@ type siteScript struct {
 	east, west *watchedHall
 }
 
-func newSiteScript(t *testing.T, deviceName string, hold datasheet.Hold) *siteScript {
+func newSiteScript(t *testing.T, deviceName string, hold datasheet.Hold, prepare ...func(*siteScript)) *siteScript {
 	t.Parallel()
 	var trace strings.Builder
 	device, _ := datasheet.Named(deviceName)
@@ -46,6 +46,9 @@ func newSiteScript(t *testing.T, deviceName string, hold datasheet.Hold) *siteSc
 	}
 	for _, n := range slices.Concat(s.east.world.nodes, s.west.world.nodes) {
 		s.setDemand(n, highest)
+	}
+	for _, do := range prepare {
+		do(s)
 	}
 	s.genesis.Cap = siteCap
 	site.assemble([]power.Watts{hallBase, hallBase})
