@@ -43,6 +43,7 @@ func (r *Root) hearAgent(now clock.Time, from netip.AddrPort, m *wire.Announce, 
 	r.agents.RenameCopy(from, m)
 	m.Hardware.Untold = m.Hardware.Untold && r.state.Format() >= state.Format6 // or it would be news for ever
 	if r.state.Format() < state.Format7 {                                      // likewise
+		m.Retiring = m.Retiring && m.Hardware.Boost == 0 // no room can be made for that yet
 		m.Hardware.Boost, m.Hardware.Ungated = 0, false
 	}
 	a := state.Announcement{Node: m.Node, Addr: from, Hardware: m.Hardware, Floor: m.Floor, Serial: m.Serial, Version: m.Version}

@@ -51,7 +51,7 @@ type Sheet struct {
 	Untold bool `cbor:",omitempty" json:",omitempty" format:"6"`
 	// Only a guard sets this. It runs in a pod, so after a reboot other pods may run before it does.
 	Ungated bool `cbor:",omitempty" json:",omitempty" format:"7"`
-	// Only a guard that watches or is Ungated sets this. It is how far above Max the machine may draw under limits that no guard wrote.
+	// Only a guard sets this. It is how far above Max the machine may draw under limits that no guard wrote.
 	Boost power.Watts `cbor:",omitempty" json:",omitempty" format:"7"`
 }
 

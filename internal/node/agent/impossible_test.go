@@ -17,3 +17,12 @@ func TestAnImpossibleReadingIsReportedAsUnmeasured(t *testing.T) {
 		t.Errorf("the totals are %+v", totals)
 	}
 }
+
+func TestAReadingThatThePartsCanDrawIsPossibleHoweverNarrowTheRange(t *testing.T) {
+	b := newBench()
+	b.hardware.Boost, b.meter.sheet.Boost = 5000, 5000
+	b.reading.Draw = b.hardware.Max + 5000
+	if b.wait(time.Second); b.meter.sensorFailed() || !b.meter.conduct.overdrawn() {
+		t.Errorf("it reports %+v", b.report)
+	}
+}

@@ -244,7 +244,9 @@ func (m *meter) leastDrawn() power.Watts { return m.sheet.LeastDrawn(m.evident()
 
 // possible reports whether the last reading is one that the hardware could draw, with room to spare. Any other is a broken sensor's,
 // unless the limits themselves allow it.
-func (m *meter) possible() bool { return m.unlimited || m.draw-m.guessed <= 2*m.sheet.Max }
+func (m *meter) possible() bool {
+	return m.unlimited || m.draw-m.guessed <= 2*(m.sheet.Max+m.sheet.Boost)
+}
 
 // above returns the least that the node drew by the last reading if that is more than a bound, and otherwise 0. That confirms
 // the node's cuts, so the highest setting stands in for a first reading. Only a sensor that has stopped or is broken is given up on.

@@ -58,10 +58,8 @@ func (c Config) Sheet() (datasheet.Sheet, error) {
 		node.Timing, node.Error, node.Bias = node.Slower(d.Timing), max(node.Error, d.Error), max(node.Bias, d.Bias)
 	}
 	for _, p := range c.Parts {
-		node.Min, node.Max = node.Min+p.Min, node.Max+p.Max
-		if include(p.Device); c.Watch || c.Ungated {
-			node.Boost += p.Boost
-		}
+		node.Min, node.Max, node.Boost = node.Min+p.Min, node.Max+p.Max, node.Boost+p.Boost
+		include(p.Device)
 	}
 	if c.Meter != nil {
 		include(*c.Meter)

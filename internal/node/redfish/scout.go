@@ -98,7 +98,11 @@ func (d *driver) takeSearch(ctx context.Context, found *shape, err error) {
 	if d.shape == nil || !found.isLike(d.shape) {
 		d.reshape(ctx, found)
 	}
-	if !d.off && (found.unlisted > 0 || found.Max < expected) { // it may still be booting
+	var missing error
+	if found.unlisted > 0 && !d.off {
+		missing = fmt.Errorf("the limits that the BMC lists cover %v less than the node's max; if it has no other parts, give it a type with a lower max, and restart the agent", found.unlisted)
+	}
+	if d.tell(&d.listing, missing); !d.off && (found.unlisted > 0 || found.Max < expected) { // it may still be booting
 		d.doubtShape()
 	}
 }
@@ -108,11 +112,6 @@ func (d *driver) reshape(ctx context.Context, s *shape) {
 	d.shape, d.searchGap, d.retry, d.keptOriginals = s, silentGap, retry{}, false
 	d.setOff(s.Off)
 	d.survey.due = 0
-	var missing error
-	if s.unlisted > 0 && !s.Off {
-		missing = fmt.Errorf("the limits that the BMC lists cover %v less than the node's max; if it has no other parts, give it a type with a lower max, and restart the agent", s.unlisted)
-	}
-	d.tell(&d.listing, missing)
 	d.look(ctx)
 }
 

@@ -91,7 +91,7 @@ func (s *State) drawnPastRange(overdraw power.Watts, h *datasheet.Hardware) powe
 	if s.Format() < Format7 || h == nil || h.LeastDrawn(overdraw) <= h.Max {
 		return 0
 	}
-	return min(overdraw, 2*h.Max) // any more is a broken sensor's
+	return min(overdraw, 2*(h.Max+min(h.Boost, credibleFloor))) // any more is a broken sensor's
 }
 
 // unlimitedOf returns the Unlimited that a node's machine takes along when it loses the node's lease.

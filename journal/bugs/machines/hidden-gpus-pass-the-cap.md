@@ -10,4 +10,4 @@
 
 **Cost.** A type whose `max` is over 2% above its parts' limits raises its nodes' floors by the difference. The agent's log says so.
 
-**Tests.** `TestANodeIsCountedThroughEachStormAndCappedAfterIt`, and the script `hidden-gpus-pass-the-cap`.
+**Tests.** `TestANodeIsCountedThroughEachStormAndCappedAfterIt`, and the scripts `hidden-gpus-pass-the-cap` and `gpus-listed-late-pass-the-cap`.

@@ -6,7 +6,7 @@
 
 **Cause.** The cluster made room for the guard's range, and was never told what the parts can draw under other limits.
 
-**Fix.** A guard that watches reports that as `Boost`, and the node counts with it.
+**Fix.** A guard reports that as `Boost`, and the node counts with it. Such a node cannot retire until every root is upgraded.
 
 **Cost.** Retiring needs more room wherever parts can boost, as with RAPL.
 
