@@ -181,8 +181,12 @@ type Probe struct {
 
 // Roots asks each root what it is. It needs no quorum and no token. A root is
 // missing if it has not answered after wait, or after answerWait if that is zero.
-func (c *Client) Roots(ctx context.Context, wait time.Duration) (roots []api.Root) {
-	probes := c.ProbeRoots(ctx, wait)
+func (c *Client) Roots(ctx context.Context, wait time.Duration) []api.Root {
+	return listRoots(c.ProbeRoots(ctx, wait))
+}
+
+// listRoots corrects what each root says of itself by what the others know.
+func listRoots(probes []Probe) (roots []api.Root) {
 	for _, probe := range probes {
 		shutsItOut := func(p Probe) bool { return api.FindRoot(p.Health.Roots, probe.Root.ID).State == api.RootOtherVersion }
 		if probe.Root.State != api.RootMissing && slices.ContainsFunc(probes, shutsItOut) { // an older program cannot know

@@ -6,4 +6,4 @@
 
 **Fix.** Each command syncs their file system once, which also serves 250,000 nodes' keys.
 
-**Test.** The two scripts, on ext4 in an image.
+**Test.** `TestNewKeysAndTokensOutlastAPowerCut`, on ext4 in an image.

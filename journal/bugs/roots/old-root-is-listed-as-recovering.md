@@ -6,4 +6,4 @@
 
 **Fix.** It corrects any that answers, if another root shuts it out.
 
-**Test.** The script.
+**Test.** `TestARootThatIsShutOutIsListedAsOfAnotherVersionWhateverItSays`.

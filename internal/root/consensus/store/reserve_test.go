@@ -2,48 +2,13 @@ package store
 
 import (
 	"os"
-	"os/exec"
 	"path/filepath"
-	"runtime"
 	"runtime/debug"
 	"testing"
 
-	"golang.org/x/sys/unix"
-
 	"wattlease/internal/root/consensus"
-	"wattlease/internal/testutil/installed"
+	"wattlease/internal/testutil/disks"
 )
-
-// ownMounts keeps the calling goroutine's mounts from all others.
-func ownMounts(t *testing.T) {
-	runtime.LockOSThread() // for good, so that the thread ends with the test
-	if err := unix.Unshare(unix.CLONE_NEWNS); err != nil {
-		t.Skip("it needs a mount namespace:", err)
-	}
-	check(t, unix.Mount("", "/", "", unix.MS_REC|unix.MS_PRIVATE, ""))
-}
-
-// smallDisk returns a directory on a file system of that size, which only the calling goroutine sees.
-func smallDisk(t *testing.T, size string) string {
-	dir := t.TempDir()
-	ownMounts(t)
-	check(t, unix.Mount("tmpfs", dir, "tmpfs", 0, "size="+size))
-	t.Cleanup(func() { check(t, unix.Unmount(dir, unix.MNT_DETACH)) })
-	return dir
-}
-
-// realDisk is like smallDisk, for a file system in an image.
-func realDisk(t *testing.T, kind, size string) string {
-	dir, image := t.TempDir(), filepath.Join(t.TempDir(), "image")
-	ownMounts(t)
-	check(t, exec.Command("truncate", "-s", size, image).Run())
-	check(t, exec.Command(installed.Program(t, "mkfs."+kind), "-q", image).Run())
-	if out, err := exec.Command("mount", "-o", "loop", image, dir).CombinedOutput(); err != nil {
-		t.Skipf("it needs a loop device: %s", out)
-	}
-	t.Cleanup(func() { check(t, unix.Unmount(dir, unix.MNT_DETACH)) })
-	return dir
-}
 
 var filling = make([]byte, 1<<20)
 
@@ -87,7 +52,7 @@ func writeRounds(t *testing.T, s *Store, before func()) {
 }
 
 func TestAFullDiskTakesWritesSnapshotsAndRestarts(t *testing.T) {
-	dir := smallDisk(t, "64m")
+	dir := disks.InMemory(t, "64m")
 	s := openIn(t, dir, tailFormat)
 	if IsLow(dir) {
 		t.Error("a disk that is half free is low")
@@ -101,7 +66,7 @@ func TestAFullDiskTakesWritesSnapshotsAndRestarts(t *testing.T) {
 func TestAFullExt4OrXFSTakesThemToo(t *testing.T) {
 	for kind, size := range map[string]string{"ext4": "512M", "xfs": "300M"} { // a smaller ext4 has blocks of 1 KiB
 		t.Run(kind, func(t *testing.T) {
-			dir := realDisk(t, kind, size)
+			dir := disks.NewImage(t, kind, size).Dir
 			s := openIn(t, dir, tailFormat)
 			fill(t, dir)
 			for range 10 {
@@ -117,7 +82,7 @@ func TestAFullExt4OrXFSTakesThemToo(t *testing.T) {
 }
 
 func TestADataFileThatHasLostItsRoomMovesToTheReserve(t *testing.T) {
-	dir := smallDisk(t, "64m")
+	dir := disks.InMemory(t, "64m")
 	s := openIn(t, dir, tailFormat)
 	check(t, os.Truncate(s.name(FileName), s.tail.size))
 	for range 100 {
@@ -128,11 +93,11 @@ func TestADataFileThatHasLostItsRoomMovesToTheReserve(t *testing.T) {
 }
 
 func TestADiskThatIsTooSmallForAReserveStillWorks(t *testing.T) {
-	writeRounds(t, openIn(t, smallDisk(t, "20m"), tailFormat), func() {})
+	writeRounds(t, openIn(t, disks.InMemory(t, "20m"), tailFormat), func() {})
 }
 
 func TestAReserveThatHasAnotherNameIsNotOverwritten(t *testing.T) {
-	dir := smallDisk(t, "64m")
+	dir := disks.InMemory(t, "64m")
 	s := openIn(t, dir, tailFormat)
 	check(t, os.Link(s.name(FileName), s.name("kept")))
 	fill(t, dir)
