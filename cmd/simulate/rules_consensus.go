@@ -26,7 +26,7 @@ var consensusRules = []rule{
 	{"an odd number of roots spares none", evenFile, "voters.size()%2 == 0 && ", ""},
 	{"an even number spares only one", evenFile, "len(heard) < len(r.voters)-1", "false"},
 	{"an even number spares none while it changes", evenFile, "&& isSteady", "&& (isSteady || true)"},
-	{"an even number spares none if half are lost", evenFile, " && 2*c.whole >= r.voterCount()", ""},
+	{"an even number spares none if more than half are lost", evenFile, " && 2*c.whole >= r.voterCount()", ""},
 	{"an even number spares no older program", evenFile, " || c.format < min(r.config.Format, evenFormat)", ""},
 	{"an even number trusts only after a younger commit", evenFile, "r.trustAt = unknownYet", ""},
 	{"an even number keeps late promises back", durabilityFile, "case r.keepsFrom(p):", "case false:"},

@@ -14,5 +14,6 @@ nft "add table ip cut; add chain ip cut in { type filter hook input priority 0; 
 asked=$(wl restore b 2>&1 | grep -o -m 1 -e --rehearse) # the operator says that it is for practice only if restore asks
 for n in 1 2 3; do bg "drill$n" "$WL" restore b $asked --id $n --data "drill-$n" --cap 190kW; done
 bg drill4 "$WL" manager --id 1 --listen "$NET.40:0"; confirm; nodes
+wl root list --timeout 20s >/dev/null || unfit "the rehearsal does not run"
 most=0; for _ in {1..25}; do sleep 1; s=$(sum); ((s > most)) && most=$s; done
 echo "settings of up to $most W under a cap of 120000 W"; ((most <= 120000))

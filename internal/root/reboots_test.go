@@ -12,9 +12,12 @@ import (
 )
 
 // restart replaces the root with a new process that has the same state, and makes that the leader.
-func (d *desk) restart(allRebooted bool, heard ...wire.Message) {
-	saved := d.state.Snapshot()
-	d.Root = New(Config{AllRebooted: func() bool { return allRebooted }}, d, d)
+func (d *desk) restart(rebooted bool, heard ...wire.Message) {
+	saved, elected := d.state.Snapshot(), d.index+1
+	d.Root = New(Config{
+		AfterReboot:  func() bool { return rebooted && d.index <= elected },
+		RootsVersion: func() wire.RootsVersion { return wire.RootsVersion{Epoch: d.state.Epoch, Index: 5} },
+	}, d, d)
 	if err := d.Restore(saved); err != nil {
 		panic(err)
 	}
@@ -63,5 +66,12 @@ func TestRebootedRootsTakeNoManagerUntilACacheOrAnOperatorVouches(t *testing.T) 
 	d := newDeskFor(genesis)
 	if d.restart(true, agent); d.hasNewDoubt() || !d.takesNewManager() {
 		t.Error("a plain power cut needs an operator")
+	}
+
+	knowsBetter := *agent
+	knowsBetter.Roots.Has = wire.RootsVersion{Epoch: epoch, Index: 6}
+	d = newDeskFor(genesis)
+	if d.restart(true, agent, &knowsBetter); d.takesNewManager() || !d.state.Doubts.Has(state.DoubtDisks) {
+		t.Error("the roots went on, although an agent knows of later ones")
 	}
 }

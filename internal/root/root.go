@@ -94,8 +94,9 @@ type Config struct {
 	// Roots returns the cluster's own, by which a site knows its restores. Only a hall needs it.
 	Roots func() wire.RootSums
 
-	// AllRebooted, if set, reports whether this replica had no ticket and found no other at work, as after a power cut; see reboots.go.
-	AllRebooted func() bool
+	// AfterReboot, if set, is consensus.Replica.AfterReboot. RootsVersion is then that of the saved list of roots. See reboots.go.
+	AfterReboot  func() bool
+	RootsVersion func() wire.RootsVersion
 
 	// AnyDiskLow, if set, reports whether some root's disk is nearly full.
 	AnyDiskLow func() bool
@@ -334,12 +335,12 @@ func (r *Root) step(now clock.Time) clock.Time {
 		s.create()
 		return clock.Never
 	}
+	r.weighReboot() // first, since any entry ends consensus.Replica.AfterReboot
 	if r.leader == nil {
 		r.leader = newLeader(r, now)
 		r.leader.placer.Managers.Before = r.favour.Silences(now)
 		r.agents.Lead(listeningLeader{r.leader})
 	}
-	r.weighReboot()
 	return min(r.leader.step(now), s.step(now))
 }
 

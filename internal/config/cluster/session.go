@@ -18,7 +18,7 @@ import (
 )
 
 // A session's file is named after the CA, so that every copy of the cluster's directory finds it, and no other cluster is sent it.
-// A second file says where it was made. Otherwise a change of all keys would hide the session, and commands would go on with admin.token.
+// A second file has the addresses of its roots. Otherwise a change of all keys would hide the session, and commands would go on with admin.token.
 const sessionPrefix, placesPrefix = "session-", "places-"
 
 // SessionFile returns where this user keeps a session with the cluster.
@@ -38,7 +38,7 @@ func (c *Config) SessionFile() (string, error) {
 var errNoHome = errors.New("there is no place for a session")
 
 // FindSession returns the file of this user's session with the cluster, or "" if there is certainly none.
-// One that has other keys was made with the same directory or roots, and must not be sent.
+// One that has other keys was made with the same roots, and must not be sent.
 func (c *Config) FindSession() (path string, hasOtherKeys bool, _ error) {
 	own, err := c.SessionFile()
 	if errors.Is(err, errNoHome) {
@@ -62,12 +62,6 @@ func (c *Config) FindSession() (path string, hasOtherKeys bool, _ error) {
 	return path, path != "", err
 }
 
-// places returns the directory and the roots' addresses.
-func (c *Config) places() []string {
-	dir, _ := filepath.Abs(c.Dir) // it fails only without a working directory
-	return append([]string{dir}, c.Roots...)
-}
-
 func placesFile(session string) string {
 	return filepath.Join(filepath.Dir(session), placesPrefix+strings.TrimPrefix(filepath.Base(session), sessionPrefix))
 }
@@ -75,7 +69,7 @@ func placesFile(session string) string {
 func (c *Config) isPlaceOf(session string) bool {
 	data, _ := os.ReadFile(placesFile(session)) // a session of 0.6.0 has none
 	theirs := strings.Split(string(data), "\n")
-	return slices.ContainsFunc(c.places(), func(place string) bool { return place != "" && slices.Contains(theirs, place) })
+	return slices.ContainsFunc(c.Roots, func(place string) bool { return place != "" && slices.Contains(theirs, place) })
 }
 
 // WriteSession replaces a file that ReadToken accepts.
@@ -83,7 +77,7 @@ func (c *Config) WriteSession(path, token string) error {
 	write := func(path, content string) error {
 		return renameio.WriteFile(path, []byte(content+"\n"), ownerOnly, renameio.WithTempDir(filepath.Dir(path)), renameio.IgnoreUmask(), renameio.WithStaticPermissions(ownerOnly))
 	}
-	if err := write(placesFile(path), strings.Join(c.places(), "\n")); err != nil {
+	if err := write(placesFile(path), strings.Join(c.Roots, "\n")); err != nil {
 		return err
 	}
 	return write(path, token)

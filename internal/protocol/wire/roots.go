@@ -14,6 +14,11 @@ type RootsVersion struct {
 	Index uint64 // of the log's entry that last changed the roots, or 0
 }
 
+// After reports whether v is later than w.
+func (v RootsVersion) After(w RootsVersion) bool {
+	return v.Epoch > w.Epoch || v.Epoch == w.Epoch && v.Index > w.Index
+}
+
 // RootList says where the roots are.
 type RootList struct {
 	RootsVersion
@@ -36,8 +41,7 @@ func (l *RootList) Serving() []string {
 // Replaces reports whether a process that has that version should take this list. One that
 // has only its cluster file goes on with that until the roots change, since it may know them by other addresses.
 func (l *RootList) Replaces(v RootsVersion) bool {
-	later := l.Epoch > v.Epoch || l.Epoch == v.Epoch && l.Index > v.Index
-	return later && (l.Index != 0 || v != RootsVersion{})
+	return l.After(v) && (l.Index != 0 || v != RootsVersion{})
 }
 
 func (l *RootList) fields(c *codec) {

@@ -111,7 +111,7 @@ func TestAHelloThatNamesNoFormatHasFormat3(t *testing.T) {
 			return healthy(m)
 		}
 		encoded, _ := m.AppendBinary(nil)                                   // Send has checked it
-		if err := m.UnmarshalBinary(encoded[:len(encoded)-8]); err != nil { // without the fields from Format on
+		if err := m.UnmarshalBinary(encoded[:len(encoded)-9]); err != nil { // without the fields from Format on
 			t.Fatal(err)
 		}
 		u.after(ms, func() { u.deliver(m) })

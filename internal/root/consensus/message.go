@@ -73,6 +73,8 @@ type hello struct {
 
 	LogFormat uint8 // the highest that the sender's log has held
 	DiskLow   bool  // see Member.DiskLow
+
+	Rebooted bool // see recovery.rebooted
 }
 
 // Position is a place in a log.
@@ -182,7 +184,7 @@ func (m Message) appendHello(b []byte) ([]byte, error) {
 
 func (m *Message) decodeHello(b []byte) error {
 	m.hello = new(hello)
-	laterFields := []byte{unnamedFormat, 0, 0, 0, 0, 0, 0, 0} // as an older program means them
+	laterFields := []byte{unnamedFormat, 0, 0, 0, 0, 0, 0, 0, 0} // as an older program means them
 	decode := func(fields []byte) error {
 		lacking := min(max(binary.Size(m.hello)-len(fields), 0), len(laterFields))
 		_, err := binary.Decode(slices.Concat(fields, laterFields[len(laterFields)-lacking:]), binary.BigEndian, m.hello)

@@ -28,7 +28,7 @@ type recovery struct {
 	soundness Soundness  // of the disk, once it holds all that is in memory
 	creators  replicaSet // see Founded
 
-	allRebooted bool
+	rebooted bool // the run began with a whole disk and no ticket, found no replica at work, and has applied no new proposal since
 }
 
 // suffrage is the part that a run may take in elections. It only rises, until the run starts over or enters another lineage.
@@ -166,6 +166,7 @@ func (r *Replica) report() hello {
 		Runs: r.runs(), Term: r.term, Soundness: r.reportedSoundness(), Committed: r.Committed(),
 		Phase: r.phase(), Stalled: r.stalled(), DiskLow: r.diskLow, Yielded: r.ticks < r.yieldedUntil,
 		Votes: r.suffrage != noVote, SavingTerm: r.saved.term < r.term, Format: r.config.Format, LogFormat: r.format, Holds: r.holds,
+		Rebooted: r.rebooted,
 	}
 	for _, p := range r.peers {
 		if p.quiet >= missingTicks {

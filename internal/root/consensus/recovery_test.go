@@ -457,18 +457,25 @@ func TestOnlyAPowerCutCountsAsARebootOfAll(t *testing.T) {
 	eachSize(t, func(w *world) {
 		for _, h := range w.hosts {
 			w.settle()
-			if h.run.AllRebooted() {
+			if h.run.AfterReboot() {
 				w.failf("a creation counts")
 			}
 			h.restart()
-			if w.settle(); h.run.AllRebooted() {
+			if w.settle(); h.run.AfterReboot() {
 				w.failf("the reboot of one counts")
 			}
 		}
 		w.bootAfterPowerCut(w.hosts...)
 		w.settle()
-		if leader, _ := w.roles(); !leader.run.AllRebooted() {
+		if leader, _ := w.roles(); !leader.run.AfterReboot() {
 			w.failf("the first leader after a power cut does not know of it")
+		}
+		w.settle()
+		w.run(time.Second)
+		for _, h := range w.hosts {
+			if h.run.AfterReboot() {
+				w.failf("a later leader would weigh the same power cut again")
+			}
 		}
 	})
 }

@@ -6,4 +6,4 @@
 
 **Fix.** So is the check.
 
-**Test.** The script, which CI runs.
+**Test.** The script. CI does not run it: while the host stalls, a second with no measured draw lets the check pass a meter that reads too little.
