@@ -36,7 +36,11 @@ day; [docs/performance.md](../docs/performance.md) has the current ones.
 | | [metered-campus](metered-campus.md) | Does it hold a campus at its meter? |
 | | [circuit-meters](circuit-meters.md) | How do 10,000 circuits get meters and two feeds, without flooding the log? |
 | | [quarantine](quarantine.md) | What is a device worth once it has been caught? |
+| | [one-rule-for-a-test](one-rule-for-a-test.md) | What shows that a device obeys? |
+| | [confirmed-reserves](confirmed-reserves.md) | When is a quarantine's reserve inside a lease? |
+| | [unlimited-machines](unlimited-machines.md) | What does a machine count for while it may have no limit? |
 | | [one-account](one-account.md) | What must a site and its halls know of each other? |
+| | [hall-credits](hall-credits.md) | How does a site make room for its halls' loads? |
 | | [log-on-the-path](log-on-the-path.md) | How much of a rebalance waits for a commit? |
 | | [finding-managers](finding-managers.md) | How do nodes and managers find each other? |
 | | [overload](overload.md) | What gives way when CPU or network runs out? |
@@ -138,6 +142,7 @@ day; [docs/performance.md](../docs/performance.md) has the current ones.
 | | [one-author](one-author.md) | Who makes a bill? This overturns job-records |
 | | [bills-on-the-loop](bills-on-the-loop.md) | What bills cost the leases' loop |
 | | [the-books-desk](the-books-desk.md) | How do bills leave that loop, when dates can end a job? |
+| | [late-bills](late-bills.md) | How do bills stay right when news is late, or the book is full? |
 | | [draws-past](draws-past.md) | How are the draw and ended jobs kept and found? |
 | | [live-page](live-page.md) | How are 9,600 nodes shown? |
 | | [shared-nodes](shared-nodes.md) | How do jobs on one node divide its bill, and when is a service billed? |
