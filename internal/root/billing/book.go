@@ -236,8 +236,9 @@ func (b *Book) Place(p Placement, date int64) *Run {
 		}
 	}
 	b.relabel(r, p)
-	r.stay(at, p.Nodes, p.Priority)
-	b.boundStays(r)
+	if r.stay(at, p.Nodes, p.Priority) {
+		b.boundStays(r)
+	}
 	b.list(r)
 	b.restake(r, p.Stakes, at)
 	b.note(r)

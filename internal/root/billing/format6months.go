@@ -21,8 +21,7 @@ func (b *Book) goOnInFormat6(r *Run, date int64) {
 	}
 	next.Order, next.Began = r.Order, r.began()
 	for _, s := range r.Stays {
-		if s.Until > at {
-			next.stay(max(s.From, at), s.Nodes, s.Priority)
+		if s.Until > at && next.stay(max(s.From, at), s.Nodes, s.Priority) {
 			b.boundStays(next)
 		}
 	}

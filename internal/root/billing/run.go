@@ -144,13 +144,13 @@ func (r *Run) staysOn(nodes ranges.Set, priority power.Priority) bool {
 	return len(r.Stays) > 0 && r.Stays[len(r.Stays)-1].Priority == priority && slices.Equal(r.lastNodes(), nodes)
 }
 
-// stay gives a running run other nodes, or another priority, from some time on.
-func (r *Run) stay(at int64, nodes ranges.Set, priority power.Priority) {
+// stay gives a running run other nodes, or another priority, from some time on, unless it has those.
+func (r *Run) stay(at int64, nodes ranges.Set, priority power.Priority) (added bool) {
 	if len(r.Stays) == 0 || water.TierOf(priority) < water.TierOf(r.Highest) {
 		r.Highest = priority
 	}
 	if r.staysOn(nodes, priority) {
-		return
+		return false
 	}
 	if len(r.Stays) > 0 {
 		at = max(at, r.Stays[len(r.Stays)-1].From)
@@ -160,6 +160,7 @@ func (r *Run) stay(at int64, nodes ranges.Set, priority power.Priority) {
 	r.Stays, r.Until, r.Owed = append(r.Stays, Stay{Region: region, Priority: priority}), Forever, r.Owed.with(region)
 	r.MostNodes = max(r.MostNodes, nodes.Size())
 	r.disturb(region)
+	return true
 }
 
 func (r *Run) foldOldest() {

@@ -47,9 +47,12 @@ func (d *Dater) dateUnsure(lines []Line, dates *Dates, period Interval) {
 	if !d.Format7 {
 		return
 	}
+	wasUnsure := false
 	for i, dated := range dates.Runs {
-		isUnsure := func(run *billing.Run) bool { return len(run.Unsure) > 0 }
-		if dates.Unsure[i] == "" && !slices.ContainsFunc(d.Book.RunsOf(lines[i].Name), isUnsure) {
+		if i == 0 || lines[i].Name != lines[i-1].Name {
+			wasUnsure = slices.ContainsFunc(d.Book.RunsOf(lines[i].Name), func(run *billing.Run) bool { return len(run.Unsure) > 0 })
+		}
+		if dates.Unsure[i] == "" && !wasUnsure {
 			continue
 		}
 		d.correct(func() {
