@@ -37,6 +37,9 @@ func hostlistsOf(r *state.Request) []*string {
 	lists := []*string{&r.Nodes}
 	for i := range r.Jobs {
 		lists = append(lists, &r.Jobs[i].Nodes)
+		if dates := r.Notes.Dates; dates != nil && dates.Unsure != nil && dates.Unsure[i] != "" {
+			lists = append(lists, &dates.Unsure[i])
+		}
 	}
 	return lists
 }

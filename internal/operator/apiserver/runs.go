@@ -31,7 +31,7 @@ func fillDates(in *api.DateRuns, r *state.Request) {
 		}
 		if run.Unsure != "" {
 			if dates.Unsure == nil {
-				dates.Unsure = map[int]string{}
+				dates.Unsure = make([]string, len(in.Runs))
 			}
 			dates.Unsure[i] = run.Unsure
 		}

@@ -9,7 +9,7 @@ type Dates struct {
 	Bookmark string     `cbor:",omitempty"`
 
 	Shares map[int][]Share `cbor:",omitzero" format:"6"` // of the runs that have any, by their places
-	Unsure map[int]string  `cbor:",omitzero" format:"7"` // likewise: the nodes that they may not have had
+	Unsure []string        `cbor:",omitzero" format:"7"` // for each run, the nodes that it may not have had; nil if none has any
 }
 
 // DatedRun is what a job had from one start to its end or its requeue, in Unix milliseconds.

@@ -52,11 +52,15 @@ func (d *Dater) dateUnsure(lines []Line, dates *Dates, period Interval) {
 		if i == 0 || lines[i].Name != lines[i-1].Name {
 			wasUnsure = slices.ContainsFunc(d.Book.RunsOf(lines[i].Name), func(run *billing.Run) bool { return len(run.Unsure) > 0 })
 		}
-		if dates.Unsure[i] == "" && !wasUnsure {
+		var unsure string
+		if i < len(dates.Unsure) {
+			unsure = dates.Unsure[i]
+		}
+		if unsure == "" && !wasUnsure {
 			continue
 		}
 		d.correct(func() {
-			nodes := d.Cluster.NumbersOf(dates.Unsure[i])
+			nodes := d.Cluster.NumbersOf(unsure)
 			for _, run := range d.Book.RunsOf(lines[i].Name) {
 				d.Book.DateUnsure(run, nodes, max(dated.Started, period.From), cmp.Or(dated.Ended, period.Until))
 			}

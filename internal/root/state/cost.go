@@ -82,6 +82,11 @@ func (r *Request) TextSize() int {
 			size += len(share.Nodes) + 8
 		}
 	}
+	if dates := r.Notes.Dates; dates != nil {
+		for _, nodes := range dates.Unsure {
+			size += len(nodes)
+		}
+	}
 	for _, j := range r.Notes.Requeued {
 		size += len(j.Line.Name) + len(j.Line.Title) + len(j.Line.Nodes) + j.Line.Owner.TextSize()
 	}
