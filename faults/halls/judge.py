@@ -73,9 +73,9 @@ class Record:
             for hall in HALLS:  # The site takes the base that the hall had last heard of, or else the backup's.
                 self.writes[hall].sort(key=lambda w: w.began)
                 self.writes[hall] += [Write(v, at) for v in [80_000, *possible(self.writes[hall], at, at, lambda w: w.enforced)]]
-        for r in self.rows["restore"]:  # A hall's backup has no load, and a site's has none of its halls'.
-            for hall in HALLS if r["cluster"] == "site" else r["cluster"]:
-                self.writes["load " + hall].append(Write(0, r["t"]))
+        for r in self.rows["restore"]:
+            if len(self.writes["load " + r["cluster"]]) > 1:  # A hall's backup has no load.
+                self.writes["load " + r["cluster"]].append(Write(0, r["t"]))
         for writes in self.writes.values():
             writes.sort(key=lambda w: w.began)
 

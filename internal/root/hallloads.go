@@ -33,7 +33,9 @@ func (l *leader) changedHallLoads(now clock.Time) (changed []state.HallLoads) {
 				due, fitsNow = l.dueCredits(now, countedLoads, state.Worst), l.dueCredits(now, countedLoads, state.Now)
 			}
 			next.Credit = e.nextCredit(now, credit, due[e])
-			next.Credit.Paid = max(fitsNow[e]-due[e], 0)
+			if e.tenure.ping.KeepsCredit && e.whole().use.Stuck == 0 { // or its silent nodes may have what it would pay
+				next.Credit.Paid = max(fitsNow[e]-due[e], 0)
+			}
 		}
 		if next.Loads != saved || next.Credit != (state.CreditUpdate{Watts: credit.Published.Watts, Held: credit.Held, Paid: credit.Paid}) || s.IsOutdated(credit) {
 			changed = append(changed, next)

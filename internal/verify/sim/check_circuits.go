@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 
 	"wattlease/internal/base/hostlist"
@@ -64,7 +65,8 @@ func (c *checker) wire(listed state.ListedCircuit, revision uint64) *watchedLimi
 	l := c.circuit(listed.Name)
 	if l == nil || !slices.Equal(l.names, names) {
 		c.unwire(func(name string) bool { return name == listed.Name })
-		l = &watchedLimit{circuit: listed.Name, names: names, wired: c.now, saved: []savedLimit{noLimit}, above: map[string]power.Watts{}}
+		asked := cmp.Or(l, &watchedLimit{}).asked // floors under this name that do not grow may keep a deficit that a reading has made
+		l = &watchedLimit{circuit: listed.Name, names: names, asked: asked, wired: c.now, saved: []savedLimit{noLimit}, above: map[string]power.Watts{}}
 		c.limits = append(c.limits, l)
 		for _, name := range names {
 			c.around[name] = append(c.around[name], l)

@@ -30,9 +30,8 @@ func (t watchedTable) line(circuit string) state.CircuitLoad {
 }
 
 // checkRoomAtWorst takes floors that a request has raised. They must fit every limit that is saved, with each load at its fallback and a feed lost.
-// A circuit that is replaced may keep a deficit that a reading has made.
 func (c *checker) checkRoomAtWorst(l *watchedLimit, floors power.Watts) {
-	if l.limit == 0 || l.circuit != "" && l.wired == c.now || c.state.Format() < state.Format7 {
+	if l.limit == 0 || c.state.Format() < state.Format7 {
 		return
 	}
 	w, limit, loads := &c.schedule, l.limit, power.Watts(0)

@@ -213,7 +213,7 @@ func (c *siteChecker) followRecord(h *watchedHall, u *state.Update) {
 	}
 	for _, r := range u.Halls {
 		if r.Hall == h.name && r.Holding != 0 { // a restored site has found a loan that silent nodes keep
-			c.found += e.Held
+			c.found += min(e.Held, r.Holding)
 		}
 	}
 	switch found := max(h.reserved-before, 0); {

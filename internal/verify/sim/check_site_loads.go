@@ -55,11 +55,13 @@ func (loads watchedLoads) sum(counts func(watchedReading) bool) (sum power.Watts
 	return sum
 }
 
-// isChanging reports whether the last reading of some load does not count yet.
-func (loads watchedLoads) isChanging(counts func(watchedReading) bool) bool {
+// hasJustFallen reports whether some reading that is not yet overdue is lower than the one before it.
+func (loads watchedLoads) hasJustFallen(overdue func(watchedReading) bool) bool {
 	for _, readings := range loads {
-		if !counts(readings[len(readings)-1]) {
-			return true
+		for i := len(readings) - 1; i > 0 && !overdue(readings[i]); i-- {
+			if readings[i].watts < readings[i-1].watts {
+				return true
+			}
 		}
 	}
 	return false
@@ -141,7 +143,7 @@ func (c *siteChecker) checkOverdueLoads(grace time.Duration) {
 		case c.now < h.apart.Add(grace): // the site can neither learn of its loads, nor take back the room that it has given them
 			own = min(own, max(e.Hall.Base-uncut, 0))
 		case c.now < h.distrusted.Add(grace): // its base is set aside for that device, and not for its loads
-		case h.loads.isChanging(overdue): // it has yet to hear what credit is due now
+		case h.loads.hasJustFallen(overdue): // its credit may have been due to the higher reading
 		default:
 			kept = base - own
 		}

@@ -324,3 +324,14 @@ func TestAHallRefusesNoJobsMinimumBecauseItsSiteIsBeingRestored(t *testing.T) {
 		t.Fatal(result.Refusal.Message)
 	}
 }
+
+func TestASiteLendsNoRoomThatAHallsSilentNodesKeepItFromPaying(t *testing.T) {
+	s := newSiteScript(t, "ideal", datasheet.KeepSetting)
+	s.save(state.Request{Kind: state.SetLoad, Name: "pumps", Terms: state.LoadTerms{TTL: new(int64(600)), Fallback: new(power.Watts(siteCap - 2*hallBase))}})
+	for _, n := range s.east.world.nodes[:4] {
+		s.lasting(time.Minute, n.self().pause())
+	}
+	s.wait(loweringLimit)
+	s.read(s.east, 700)
+	s.until("west has made room", func() bool { return s.west.has(siteCap/2 - 700) })
+}
