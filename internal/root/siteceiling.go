@@ -15,7 +15,7 @@ import (
 // siteCeiling describes a site for its halls.
 func siteCeiling(m *state.Machine) wire.SiteCeiling {
 	sc := &m.Schedule
-	told := wire.SiteCeiling{Cap: m.Cap, Loads: sc.Loaded}
+	told := wire.SiteCeiling{Cap: m.Cap, Feed: m.Feed, Loads: sc.Loaded}
 	for i := range sc.Limits {
 		l := &sc.Limits[i]
 		period, found := l.Next(sc.Window.From)

@@ -340,6 +340,8 @@ type Preview struct {
 
 	Halls []string `json:"halls,omitempty" doc:"At a site, those that may lose power if the draw falls, or gain some if it rises"`
 
+	Displaces bool `json:"displaces,omitempty" doc:"Other halls may lose power to the change. A site then lists them in halls"`
+
 	Circuits []CircuitEffect `json:"circuits,omitempty" doc:"Those whose limits the change sets, and those that would start or stop binding; at most 100"`
 }
 

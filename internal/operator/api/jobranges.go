@@ -64,4 +64,6 @@ type Outlook struct {
 	GetsW   int64     `json:"gets_w" doc:"The mean of its nodes"`
 	Binds   string    `json:"binds,omitempty" doc:"The limits that would hold it or other jobs back, in words"`
 	Effects []Effect  `json:"effects" doc:"The jobs that would lose power to it, the largest losses first"`
+
+	Displaces bool `json:"displaces,omitempty" doc:"In a hall: jobs in other halls would lose power, which effects cannot list"`
 }

@@ -73,7 +73,9 @@ func printJobCheck(p printer, check api.JobCheck) {
 		if o.Binds != "" {
 			p.linef("what would bind: %s", o.Binds)
 		}
-		if len(o.Effects) == 0 {
+		if o.Displaces {
+			p.linef(displacesText)
+		} else if len(o.Effects) == 0 {
 			p.linef("no other job would lose power")
 		}
 		printEffects(p, o.Effects, "NOW", "AFTER")

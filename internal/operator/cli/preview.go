@@ -14,6 +14,8 @@ import (
 // effectsShown is how many jobs a preview lists, and how many circuits.
 const effectsShown = 15
 
+const displacesText = "jobs in other halls would lose power; this hall cannot tell which"
+
 func printPreview(p printer, saved api.Saved) {
 	preview := saved.Preview
 	p.linef("would %s", preview.Summary)
@@ -33,7 +35,7 @@ func printPreview(p printer, saved api.Saved) {
 	}
 	printCircuitEffects(p, preview.Circuits, before, after)
 	switch {
-	case len(preview.Halls) > 0 && preview.DrawAfterW < preview.DrawBeforeW:
+	case len(preview.Halls) > 0 && (preview.DrawAfterW < preview.DrawBeforeW || preview.Displaces):
 		p.linef("halls that may lose power: %s", strings.Join(preview.Halls, ", "))
 	case len(preview.Halls) > 0:
 		p.linef("halls that may gain power: %s", strings.Join(preview.Halls, ", "))
@@ -42,6 +44,8 @@ func printPreview(p printer, saved api.Saved) {
 		p.linef("the site would decide this cluster's share, so any job may lose power; only the hall's base is sure")
 	case preview.Hidden:
 		p.linef("this token may not see which jobs would lose or gain power")
+	case preview.Displaces:
+		p.linef(displacesText)
 	case len(preview.Effects) == 0:
 		p.linef("no job would lose or gain power")
 	}

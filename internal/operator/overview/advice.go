@@ -25,6 +25,8 @@ type attempt struct {
 
 	before []power.Watts // all draws, with no change
 	steps  []api.Step
+
+	siteGross power.Watts // the site's ceiling before its loads, once a step has raised that
 }
 
 // advise returns the remedies that would give some nodes more, if these causes hold them.
@@ -153,7 +155,8 @@ func (a *attempt) lift(c cause.Cause) {
 	case c.Code == cause.Site && a.d.view.Loan.Stage == offers.Alone, c.Code == cause.Cap && a.then.Cap >= feed:
 		return
 	case c.Code == cause.Site:
-		a.site, step.AtSite = siteModel{sure: power.Max}, true
+		a.liftSite(step)
+		return
 	case c.Limit != "":
 		schedule.Limits = slices.DeleteFunc(slices.Clone(schedule.Limits), func(l state.NamedLimit) bool { return l.Name == c.Limit })
 		*schedule = schedule.During(schedule.Window)
@@ -162,6 +165,24 @@ func (a *attempt) lift(c cause.Cause) {
 	default:
 		a.then.Cap = feed
 	}
+	a.steps = append(a.steps, step)
+}
+
+// liftSite takes the site's limit away, and after that raises its cap to its feed.
+func (a *attempt) liftSite(step api.Step) {
+	site := cmp.Or(a.d.view.Loan.Site, &wire.SiteCeiling{})
+	gross := cmp.Or(a.siteGross, site.Gross())
+	if a.siteGross = site.Cap; gross >= site.Cap {
+		a.siteGross, step = cmp.Or(site.Feed, power.Max), api.Step{Do: api.RaiseCap}
+	}
+	if a.siteGross <= gross {
+		return
+	}
+	a.site = siteModel{sure: power.Max}
+	if now := a.d.siteModel(); now.rivals != nil && a.siteGross < power.Max {
+		a.site = a.d.siteModelBeside(now.lending(now.rivals.Room+a.siteGross-site.Gross()), a.then.Schedule.Loaded)
+	}
+	step.AtSite = true
 	a.steps = append(a.steps, step)
 }
 
@@ -254,7 +275,7 @@ func (a *attempt) lowerLoads() bool {
 	if a.then.Schedule.Loaded == 0 {
 		return false
 	}
-	a.ceiling = a.then.Gross()
+	a.ceiling, a.site = a.then.Gross(), a.d.siteModelBeside(a.d.siteModel(), 0)
 	return a.helpedBy(api.Step{Do: api.LowerLoads})
 }
 

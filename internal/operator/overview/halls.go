@@ -137,6 +137,14 @@ func (m siteModel) room(needs []allocate.Need, ceiling, taken power.Watts) power
 	return max(min(has, ceiling)-taken, 0)
 }
 
+// othersLack returns what the other halls would want in vain, if this one had so many watts.
+func (m siteModel) othersLack(has power.Watts) power.Watts {
+	if m.rivals == nil {
+		return 0
+	}
+	return max(m.rivals.Wants.At(water.TierPeak)-max(m.rivals.Room-max(has-m.sure, 0), 0), 0)
+}
+
 // withheldBySite returns by how much the site leaves the jobs' minimums less than the hall's own ceiling does.
 func (s *Summary) withheldBySite() power.Watts {
 	m := s.siteModelBeside(s.siteModel(), s.Schedule.Loaded)
@@ -275,7 +283,7 @@ func (w *Watcher) contacts(s *Summary) string {
 // previewSite estimates a change at a site, which knows its halls' totals and no job.
 func (s *Summary) previewSite(r *state.Request, then *state.Machine, at time.Time) *api.Preview {
 	ceiling, floors, usage := then.CeilingAfter(r), s.neededFloors(), s.Usage()
-	var unusable, wanted power.Watts
+	var unusable, wanted, claimed power.Watts // claimed is what one hall would gain at others' cost
 	var borrowers, waiting []string
 	if r.Kind == state.AddHall {
 		floors, unusable = floors+r.Watts, r.Watts
@@ -289,7 +297,9 @@ func (s *Summary) previewSite(r *state.Request, then *state.Machine, at time.Tim
 			want = min(want, e.Hall.Ceiling, cmp.Or(e.Hall.Usable, want))
 		}
 		unusable, wanted = unusable+max(base-want, 0), wanted+want
-		if want > base {
+		if e.Name == r.Name && (r.Kind == state.SetMinimum || r.Kind == state.SetBase) {
+			claimed = max(base, min(want, r.Watts)) - max(e.hall.Base, e.Totals.Draw)
+		} else if want > base {
 			borrowers = append(borrowers, e.Name)
 		}
 		if e.Totals.Throttled > 0 {
@@ -307,6 +317,8 @@ func (s *Summary) previewSite(r *state.Request, then *state.Machine, at time.Tim
 	switch change, noise := preview.DrawAfterW-preview.DrawBeforeW, preview.DrawBeforeW/100; {
 	case change < -noise:
 		preview.Halls = borrowers
+	case claimed > power.Watts(noise) && wanted > max(ceiling, floors)-unusable:
+		preview.Halls, preview.Displaces = borrowers, len(borrowers) > 0
 	case change > noise:
 		preview.Halls = waiting
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"wattlease/internal/base/power"
+	"wattlease/internal/operator/api"
 	"wattlease/internal/operator/warning"
 	"wattlease/internal/policy/allocate"
 	"wattlease/internal/protocol/water"
@@ -95,6 +96,48 @@ func TestASitesLoweringFallsOnTheHallsThatBorrow(t *testing.T) {
 	for limit, want := range map[power.Watts]string{4000: "east", 8000: ""} {
 		if got := s.previewSite(&state.Request{Kind: state.SetCap, Watts: limit}, &s.Machine, time.Time{}).Halls; strings.Join(got, ",") != want {
 			t.Errorf("a cap of %v would affect %v", limit, got)
+		}
+	}
+}
+
+func TestAHallKnowsWhenOtherHallsWouldLose(t *testing.T) {
+	rivals := &allocate.Rivals{Room: 2000}
+	for knot := range rivals.Wants {
+		rivals.Wants[knot] = 1500
+	}
+	for has, want := range map[power.Watts]power.Watts{1500: 0, 1800: 300, 9000: 1500} {
+		if got := (siteModel{1000, rivals}).othersLack(has); got != want {
+			t.Errorf("beside %v the others lack %v, not %v", has, got, want)
+		}
+	}
+}
+
+func TestAMinimumOnAFullSiteFallsOnTheOtherHalls(t *testing.T) {
+	hall := func(name string, draw power.Watts) enclave {
+		view := root.EnclaveView{Name: name, Answering: true, Totals: wire.Totals{Draw: draw, Want: 5000}, Hall: root.HallView{Ceiling: 9000}}
+		return enclave{EnclaveView: view, hall: &state.Hall{Base: 1000}}
+	}
+	s := &Summary{enclaves: []enclave{hall("east", 1000), hall("west", 5000)}}
+	s.Cap = 6000
+	for minimum, want := range map[power.Watts]string{4000: "west", 1000: ""} {
+		got := s.previewSite(&state.Request{Kind: state.SetMinimum, Name: "east", Watts: minimum}, &s.Machine, time.Time{})
+		if strings.Join(got.Halls, ",") != want || got.Displaces != (want != "") {
+			t.Errorf("a minimum of %v would affect %v", minimum, got.Halls)
+		}
+	}
+}
+
+func TestASiteIsLiftedByItsLimitAndThenOnlyAsFarAsItsFeed(t *testing.T) {
+	for feed, steps := range map[power.Watts]int{9000: 1, 9500: 2} {
+		site := &wire.SiteCeiling{Cap: 9000, Feed: feed, Binding: wire.SiteLimit{Name: "dr", Watts: 8000}}
+		d := &Detail{Summary: &Summary{view: root.View{Loan: &root.LoanView{Rivals: &allocate.Rivals{Room: 2000}, Site: site}}}}
+		d.Tie = &state.Tie{Base: wire.Base{Watts: 1000}}
+		a := &attempt{model: &model{}, d: d}
+		for range 3 {
+			a.liftSite(api.Step{Do: api.RaiseLimit, Name: "dr"})
+		}
+		if len(a.steps) != steps || a.site.rivals.Room != 2000+feed-8000 {
+			t.Errorf("under a feed of %v the steps are %+v, which leave %v", feed, a.steps, a.site.rivals.Room)
 		}
 	}
 }

@@ -158,7 +158,7 @@ func (d *Detail) outlook(c candidate, then Stamp) (_ api.Outlook, powerShort boo
 		gets += got
 	}
 	effects := slices.DeleteFunc(compare(without, with, without.draws(), draws).Effects, func(e api.Effect) bool { return e.AfterW > e.BeforeW })
-	outlook := api.Outlook{GetsW: int64(gets) / int64(len(places)), Effects: effects}
+	outlook := api.Outlook{GetsW: int64(gets) / int64(len(places)), Effects: effects, Displaces: with.displaces(without)}
 	if outlook.GetsW < int64(c.want) || len(effects) > 0 {
 		outlook.Binds = d.bindersOf(c, with, draws, then)
 	}

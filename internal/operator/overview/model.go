@@ -19,7 +19,8 @@ import (
 type model struct {
 	cap, ceiling power.Watts
 	site         siteModel
-	siteBinds    bool // as draws last found
+	siteBinds    bool        // as draws last found
+	othersLack   power.Watts // likewise, what the site's other halls would then want in vain
 	floors       power.Watts
 	outside      power.Watts            // those of them that are no member's
 	aside        power.Watts            // what is kept for machines that ignore their grants
@@ -84,7 +85,7 @@ func (d *Detail) after(then *state.Machine, r *state.Request, names []string) *m
 		after.cap = r.Watts
 	case state.LeaveSite:
 		if tie := d.Tie; tie != nil && tie.LastBase() != 0 {
-			after.cap, after.ceiling = min(after.cap, tie.LastBase()), min(after.ceiling, tie.LastBase())
+			after.cap, after.ceiling = min(after.cap, tie.LastBase()), min(after.ceiling, max(then.CapRoom(state.Now).Under(tie.LastBase()).Beside(0), 0))
 		}
 	case state.StartJob:
 		job = d.startedJob(r)
@@ -324,7 +325,13 @@ func (m *model) draws() []power.Watts {
 			draws[i] = min(draws[i], n.Want)
 		}
 	}
+	m.othersLack = m.site.othersLack(taken + min(room, wanted))
 	return draws
+}
+
+// displaces reports whether a changed model takes watts from other halls. Both must have worked out their draws.
+func (m *model) displaces(before *model) bool {
+	return m.othersLack-before.othersLack >= visible*power.Watts(len(m.members))
 }
 
 // raisedFloor returns how far up its range the node's floor is.

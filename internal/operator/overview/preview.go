@@ -186,7 +186,7 @@ func compare(before, after *model, old, changed []power.Watts) *api.Preview {
 		}
 	}
 	slices.SortFunc(preview.Effects, byImportance)
-	preview.Circuits = circuitEffects(before, after, old, changed)
+	preview.Circuits, preview.Displaces = circuitEffects(before, after, old, changed), after.displaces(before)
 	return preview
 }
 

@@ -246,8 +246,12 @@ func (d *Detail) explainCeiling(l limit) string {
 		return fmt.Sprintf("limited by %s: %s", d.describeCeiling(), share)
 	}
 	base, loan := d.Tie.Base.Watts, d.view.Loan
-	if floorsTakeAll(base+loan.Watts, d.neededFloors()) {
+	paid := d.Uncredited()
+	if floorsTakeAll(base+loan.Watts-paid, d.neededFloors()) {
 		share = "the floors leave nothing of that"
+	}
+	if paid > 0 {
+		share = fmt.Sprintf("the hall's own loads take %v of that, and %s", paid.Round(), share)
 	}
 	if loan.Stage == offers.Alone && loan.Watts > 0 {
 		return fmt.Sprintf("limited by this hall's base of %v and the loan of %v that it keeps without its site: %s. `wattlease status` says why", base, loan.Watts.Round(), share)

@@ -26,6 +26,7 @@ func (l *SiteLimit) fields(c *codec) {
 // SiteCeiling is what holds a site now, and what will. It explains a hall's loan, and allows nothing.
 type SiteCeiling struct {
 	Cap     power.Watts
+	Feed    power.Watts // 0 from a site of 0.6.0
 	Binding SiteLimit   // with the watts that its ramp is at; zero if the cap binds
 	Loads   power.Watts // the site's own, and its halls'
 	Coming  []SiteLimit // by their starts
@@ -89,4 +90,5 @@ func (m *CeilingForHall) fields(c *codec) {
 	m.Credit.fields(c)
 	c.watts(&m.Most)
 	number(c, &m.Lowering)
+	c.watts(&m.Feed)
 }

@@ -132,7 +132,7 @@ func (c *siteChecker) checkOverdueLoads(grace time.Duration) {
 			own = h.loads.sum(overdue)
 		}
 		base, uncut := e.Hall.Floors(), max(h.theCap().least(c.now), h.outOfReach())
-		if e.Hall.Outside() || c.now.Sub(h.offered) > offers.Silence || h.hasStalledDisk() || c.hasStalledDisk() {
+		if e.Hall.Outside() || h.left.Serial != 0 || c.now.Sub(h.offered) > offers.Silence || h.hasStalledDisk() || c.hasStalledDisk() {
 			h.apart = c.now
 		}
 		if h.hasDistrustedDevice() {

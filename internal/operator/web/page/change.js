@@ -192,7 +192,9 @@ export class ChangeDialog {
     const { revision, preview, note } = await this.#client.call(target.path, { body: { ...change, dry_run: true } });
     const body = { ...change, if_revision: revision, request_id: crypto.randomUUID() };
     this.#request = { ...request, path: target.path, body };
-    const halls = preview.halls ? ` Halls that may ${preview.draw_after_w < preview.draw_before_w ? "lose" : "gain"} power: ${preview.halls.join(", ")}.` : "";
+    const loses = preview.displaces || preview.draw_after_w < preview.draw_before_w;
+    const unnamed = preview.displaces ? " Jobs in other halls would lose power." : "";
+    const halls = preview.halls ? ` Halls that may ${loses ? "lose" : "gain"} power: ${preview.halls.join(", ")}.` : unnamed;
     setText(byId("preview-summary"), `${preview.summary}. ${describeDraws(preview)}${halls}`);
     setItems(byId("preview-circuits"), describeCircuits(preview.circuits ?? []).map((text) => ({ text })));
     setText(byId("preview-doubt"), note ? `Note: ${note}.` : "");

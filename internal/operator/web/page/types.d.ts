@@ -48,7 +48,7 @@ export type Kind = "node" | "job" | "enclave" | "circuit" | "nodes";
 export interface Why extends Usage { subject: string; kind: Kind; members: string; circuit?: Circuit; ended?: JobReport; limits: { count: number; nodes: string; text: string }[] }
 export interface CircuitEffect { name: string; limit_w: number; before_w: number; after_w: number; binds: boolean }
 export interface Effect { job: string; name?: string; priority: string; nodes: number; before_w: number; after_w: number }
-export interface Preview { summary: string; at?: string; draw_before_w: number; draw_after_w: number; follow_ms?: number; silent: number; effects: Effect[]; halls?: string[]; circuits?: CircuitEffect[] }
+export interface Preview { summary: string; at?: string; draw_before_w: number; draw_after_w: number; follow_ms?: number; silent: number; effects: Effect[]; halls?: string[]; displaces?: boolean; circuits?: CircuitEffect[] }
 export interface Saved { revision: number; preview?: Preview; note?: string }
 export interface Progress { enforced: boolean; watched?: boolean; forgotten?: boolean; lost?: boolean; missed?: boolean; replaced_by?: number; waiting_for?: string }
 export interface JobReport {
