@@ -33,7 +33,7 @@ func (l *leader) changedHallLoads(now clock.Time) (changed []state.HallLoads) {
 				due, fitsNow = l.dueCredits(now, countedLoads, state.Worst), l.dueCredits(now, countedLoads, state.Now)
 			}
 			next.Credit = e.nextCredit(now, credit, due[e])
-			if e.tenure.ping.KeepsCredit && e.whole().use.Stuck == 0 { // or its silent nodes may have what it would pay
+			if e.tenure.ping.KeepsCredit && e.whole().use.Stuck <= e.Held { // or its silent nodes have what it would pay
 				next.Credit.Paid = max(fitsNow[e]-due[e], 0)
 			}
 		}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -334,4 +335,17 @@ func TestASiteLendsNoRoomThatAHallsSilentNodesKeepItFromPaying(t *testing.T) {
 	s.wait(loweringLimit)
 	s.read(s.east, 700)
 	s.until("west has made room", func() bool { return s.west.has(siteCap/2 - 700) })
+}
+
+func TestASiteIsNotInForceWhileAHallCanNeitherPayNorBorrowForItsLoad(t *testing.T) {
+	s := newSiteScript(t, "ideal", datasheet.KeepSetting)
+	s.save(state.Request{Kind: state.SetLoad, Name: "pumps", Terms: state.LoadTerms{TTL: new(int64(600)), Fallback: new(power.Watts(siteCap - 2*hallBase))}})
+	for _, n := range slices.Concat(s.east.world.nodes[:4], s.west.world.nodes[:4]) {
+		s.lasting(time.Minute, n.self().pause())
+	}
+	s.wait(loweringLimit)
+	s.read(s.east, 700)
+	if s.wait(loweringLimit); s.log.state.CeilingEnforcement().Standing == state.InForce {
+		t.Fatal("the ceiling is called enforced")
+	}
 }
