@@ -30,9 +30,20 @@ func (c comingRanges) of(j *Job) power.JobRange {
 	return j.Range
 }
 
+// seatsOf returns the seats that a job has, or is to get, by name. Job.Named will not do for anything that is stored:
+// a snapshot keeps neither its order nor the seats that the job has lost.
+func (s *State) seatsOf(j *Job) []*seat {
+	if s.Format() < Format7 {
+		return j.Named()
+	}
+	seats := slices.DeleteFunc(slices.Clone(j.Named()), func(seat *seat) bool { return j.Size() != 0 && !seat.Runs(j) })
+	slices.SortFunc(seats, func(a, b *seat) int { return cmp.Compare(a.Name, b.Name) })
+	return seats
+}
+
 // checkSharedNodes refuses a minimum that another job's maximum rules out.
-func checkSharedNodes(j *Job, coming comingRanges) *Refusal {
-	for _, n := range j.Named() {
+func (s *State) checkSharedNodes(j *Job, coming comingRanges) *Refusal {
+	for _, n := range s.seatsOf(j) {
 		for _, other := range n.Jobs() {
 			if most := coming.of(other).Max; other.Name != j.Name && most != 0 && most < j.Range.Min {
 				return refuse(Conflict, "a minimum of %v cannot be met on %s, where job %s has a maximum of %v", j.Range.Min, n.Name, other.Name, most)
@@ -53,11 +64,11 @@ func (c *RangeClash) String() string {
 }
 
 // overruled returns the first minimum that the job's maximum rules out, or nil.
-func overruled(j *Job, coming comingRanges) *RangeClash {
+func (s *State) overruled(j *Job, coming comingRanges) *RangeClash {
 	if j.Range.Max == 0 {
 		return nil
 	}
-	for _, n := range j.Named() {
+	for _, n := range s.seatsOf(j) {
 		if j.Size() != 0 && (!slices.Contains(n.Sharing(), j) || j.GivesWayTo(n.Job())) { // it runs, and limits no other job here
 			continue
 		}
@@ -78,7 +89,7 @@ func (s *State) OverruledMinimum() (first *RangeClash) {
 	}
 	for _, j := range s.jobs {
 		if j.Range.Max < highest && (first == nil || j.Name < first.MaxJob) {
-			first = cmp.Or(overruled(j, nil), first)
+			first = cmp.Or(s.overruled(j, nil), first)
 		}
 	}
 	return first
@@ -140,12 +151,12 @@ func (s *State) checkRanges(jobs ...*Job) *Refusal {
 		}
 		old := s.jobs[j.Name]
 		lowers := old == nil || j.Range.Max < cmp.Or(old.Range.Max, power.Max) || !j.HasNodesOf(old)
-		if clash := overruled(j, coming); clash != nil && lowers && s.Format() >= Format5 {
+		if clash := s.overruled(j, coming); clash != nil && lowers && s.Format() >= Format5 {
 			return refuse(Conflict, "%v; lower that minimum first", clash)
 		}
 		if j.Range.Min != 0 && (old == nil || j.Range.Min > old.Range.Min || !j.HasNodesOf(old)) {
 			raises = true
-			if refusal := checkSharedNodes(j, coming); refusal != nil && s.Format() >= Format5 {
+			if refusal := s.checkSharedNodes(j, coming); refusal != nil && s.Format() >= Format5 {
 				return refusal
 			}
 		}

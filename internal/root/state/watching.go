@@ -105,7 +105,7 @@ func boundsCircuits(s *State, r *Request) bool {
 }
 
 func boundsJob(s *State, r *Request) bool {
-	return slices.ContainsFunc(s.jobsCalled(r.Name), limitsWatched)
+	return slices.ContainsFunc(s.jobsCalled(r.Name), s.jobLimitsWatched)
 }
 
 func boundsNodes(s *State, r *Request) (watched bool) {
@@ -137,13 +137,13 @@ func (s *State) noteWatchedSince(p Pending) {
 	}
 }
 
-func limitsWatched(j *Job) bool {
-	return j.Range.Max != 0 && slices.ContainsFunc(j.Named(), func(seat *seat) bool { return seat.Node.watched() })
+func (s *State) jobLimitsWatched(j *Job) bool {
+	return j.Range.Max != 0 && slices.ContainsFunc(s.seatsOf(j), func(seat *seat) bool { return seat.Node.watched() })
 }
 
 // startedWatched is like limitsWatched, for a running job whose notice is not in the history.
 func (s *State) startedWatched(revision uint64) bool {
-	limits := func(j *Job) bool { return j.Started == revision && limitsWatched(j) }
+	limits := func(j *Job) bool { return j.Started == revision && s.jobLimitsWatched(j) }
 	return s.Watched() > 0 && slices.ContainsFunc(slices.Collect(s.Jobs()), limits)
 }
 
