@@ -15,6 +15,7 @@ import (
 type limit struct {
 	*grants.Limit
 	thriftyLimit
+	outer   *limit // nil for the enclave's own
 	members []*member
 	left    []*member // former members, whose last seconds have yet to be summed
 	pool    allocate.Pool
@@ -27,6 +28,7 @@ type limit struct {
 	promised power.Watts // what the offer will rise to
 	level    water.Level // the root's, if it divides the limit
 
+	within   stuckSums   // of the nearest shared limits within, as of the last summary
 	ask      wire.Ask    // as of the last pass
 	counted  power.Watts // what the root counts as held, as far as this manager knows
 	reported wire.Use    // in the last summary that had it
@@ -70,7 +72,7 @@ func (e *enclave) followOffer(o wire.PartOffer) {
 func (e *enclave) reseat() {
 	e.followLimits()
 	for _, l := range e.limits {
-		l.members, l.stuck = l.members[:0], 0
+		l.members, l.stuck, l.outer = l.members[:0], 0, nil
 		l.pool.Reset(nil)
 		if !l.Offered() {
 			l.promised = l.Offer()
@@ -81,7 +83,8 @@ func (e *enclave) reseat() {
 		for depth, g := range n.lease.Limits() {
 			l := e.byPart[g.Part()]
 			if len(l.members) == 0 && depth > 0 {
-				l.pool.Reset(&n.limits[depth-1].pool)
+				l.outer = n.limits[depth-1]
+				l.pool.Reset(&l.outer.pool)
 			}
 			n.limits, l.members = append(n.limits, l), append(l.members, n)
 		}

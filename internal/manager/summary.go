@@ -46,6 +46,7 @@ func (e *enclave) summarize(now clock.Time) {
 		e.reportJobParts(now)
 		e.gatherEvidence(now)
 	}
+	e.sumStuckWithin()
 	uses := last.Uses[:0]
 	for _, l := range limits {
 		if full || l == e.whole() || l.hasNews(l.pool.Slack()) {
@@ -57,7 +58,7 @@ func (e *enclave) summarize(now clock.Time) {
 	}
 	*last = e.grants.Renew(now)
 	last.Urgent, last.Lossy, last.Totals, last.Unproven = e.urgent, e.lossShare > lossyShare, totals, e.unproven
-	last.Deaf = e.congestion.deaf
+	last.Deaf, last.Within = e.congestion.deaf, true
 	e.reportRamp(now, last)
 	for _, last.Uses = range wire.Pages(uses) {
 		m.out.Send(m.root, last)
@@ -88,13 +89,14 @@ func (e *enclave) partsRest(now clock.Time) bool {
 }
 
 // pressingLimits returns the enclave's own limit, and the parts whose news cannot wait for the end of a rest:
-// those that have made a cut, those that hold their nodes back, and those whose wants have moved far.
+// those that have made a cut, those that hold their nodes back, and those whose wants or stuck watts have moved far.
 func (e *enclave) pressingLimits() []*limit {
 	limits := e.limits[:1:1]
 	for _, l := range e.limits[1:] {
 		madeCut := l.counted > l.Offer() && l.Holding() < l.counted
 		changed := l.pool.Shared() && l.version != l.pool.Version()
-		if madeCut || changed && (l.pool.Binds() < e.level || l.guessMove() > pressingSlacks*l.pool.Slack()) {
+		stuckMoved, far := l.outOfReach()-l.reported.Stuck, pressingSlacks*l.pool.Slack()
+		if madeCut || l.pool.Shared() && max(stuckMoved, -stuckMoved) > far || changed && (l.pool.Binds() < e.level || l.guessMove() > far) {
 			limits = append(limits, l)
 		}
 	}
@@ -155,10 +157,41 @@ func (l *limit) report() wire.Use {
 		l.compared = comparison{level: l.pool.Level(), drift: l.pool.Drift()}
 	}
 	use := l.reported
-	if kept := use.Stuck - l.unshared(); kept > 0 && use.Wants != nil && use.Part == wire.Whole {
+	if use.Wants == nil {
+		return use
+	}
+	use.StuckWithin = l.within.all
+	if kept := use.Stuck - l.unshared() - l.within.kept; kept > 0 {
 		use.Wants = wantsBeyond(use.Wants, kept) // the root adds the two up
 	}
 	return use
+}
+
+// stuckSums are the watts that are out of reach under some limits.
+type stuckSums struct {
+	all  power.Watts
+	kept power.Watts // by nodes that take part in the sharing, and so have wants too
+}
+
+// sumStuckWithin counts each shared part's stuck watts for the nearest shared limit around it.
+func (e *enclave) sumStuckWithin() {
+	for _, l := range e.limits {
+		l.within = stuckSums{}
+	}
+	for _, l := range e.limits[1:] {
+		stuck := l.outOfReach()
+		if stuck == 0 || !l.pool.Shared() {
+			continue
+		}
+		around := l.outer
+		for around != nil && !around.pool.Shared() {
+			around = around.outer
+		}
+		if around != nil {
+			around.within.all += stuck
+			around.within.kept += stuck - l.unshared()
+		}
+	}
 }
 
 // wantsBeyond returns what is wanted at each level, beyond some watts.

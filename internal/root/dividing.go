@@ -38,7 +38,8 @@ type dividing struct {
 // shapedEnclave is an enclave with the shape that it had when a division began.
 type shapedEnclave struct {
 	*enclave
-	shapeThen uint64
+	shapeThen  uint64
+	withinThen power.Watts // for its own line
 }
 
 // partsWants is what an enclave's shared parts want of the cap, by the last division.
@@ -77,6 +78,8 @@ func (l *leader) briefDivision(now clock.Time) {
 	for _, e := range l.enclaves {
 		if e.partUnheard = false; len(e.lines) > 1 {
 			d.briefEnclave(now, e)
+		} else {
+			e.whole().within = 0
 		}
 	}
 	for _, c := range l.circuits.list {
@@ -99,21 +102,39 @@ func (d *dividing) briefEnclave(now clock.Time, e *enclave) {
 		n.place, d.lines = len(d.lines), append(d.lines, n)
 		e.partUnheard = e.partUnheard || n.use.Wants == nil && n.budget.Shared
 	}
+	within := e.sumStuckInParts()
 	for _, n := range e.lines[1:] {
 		p := extend(&v.parts)
 		p.outer, p.wants, p.target, p.divided = n.outer.place, n.lendWants(), n.Target(), n.budget.Shared
 		p.fixed, p.movable = n.fixed(now)
 		p.wide = e.hasWideMargins()
 	}
-	d.enclaves = append(d.enclaves, shapedEnclave{e, e.shape})
+	d.enclaves = append(d.enclaves, shapedEnclave{e, e.shape, within})
 	brief := extend(&v.enclaves)
 	brief.first, brief.end = first, len(d.lines)
+}
+
+// sumStuckInParts sets each part's within, and returns the whole enclave's.
+func (e *enclave) sumStuckInParts() (all power.Watts) {
+	for _, n := range e.lines[1:] {
+		n.within = 0
+	}
+	for _, n := range e.lines[1:] {
+		if own := n.use.Stuck - n.use.StuckWithin; own != 0 && n.use.Wants != nil {
+			all += own
+			for outer := n.outer; outer != e.whole(); outer = outer.outer {
+				outer.within += own
+			}
+		}
+	}
+	return all
 }
 
 func (d *dividing) takeAnswers() {
 	d.stage = resting
 	for i, e := range d.enclaves {
 		e.partsWants.curve, e.partsWants.shape = d.division.enclaves[i].wants, e.shapeThen
+		e.whole().within = e.withinThen
 	}
 	for i, c := range d.circuits {
 		if answer := &d.division.circuits[i]; c.Shared {

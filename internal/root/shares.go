@@ -35,6 +35,7 @@ type line struct {
 	lent   *water.Curve // the storage that the last division was given, which may be the same
 	spare  *water.Curve // storage that neither uses
 	recent *recentWants // nil unless the roots are distant
+	within power.Watts  // stuck under the shared parts within it, by the uses that their wants are from
 	place  int          // among the last division's parts
 }
 
@@ -168,7 +169,17 @@ func (n *line) fixedByManager(now clock.Time) (watts power.Watts, movable bool) 
 	if !n.enclave.wantsAreWhole() {
 		return n.Offer(), false
 	}
-	return n.use.Stuck, true
+	return n.stuckBesideWants(), true
+}
+
+// stuckBesideWants returns the line's stuck watts, with each shared part's as old as the wants that count for that part.
+// When nodes fall silent or return, watts pass between the two, and would otherwise count twice or not at all.
+func (n *line) stuckBesideWants() power.Watts {
+	if !n.enclave.tenure.summary.Within {
+		return n.use.Stuck
+	}
+	// The parts of a takeover's reserve may add up to more than there is.
+	return min(max(n.use.Stuck-n.use.StuckWithin+n.within, 0), max(n.use.Stuck, n.Held()))
 }
 
 // hear returns about how many watts the next rebalance would move for the news.

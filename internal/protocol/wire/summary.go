@@ -41,6 +41,7 @@ type Summary struct {
 	Urgent  bool        // something waits for this renewal to be confirmed
 	Lossy   bool        // many of its grants are being lost
 	Deaf    bool        // its nodes have stopped answering pings; only a manager that is far from the roots looks for that
+	Within  bool        // its Uses have StuckWithin, as those of 0.6.0 do not
 	Leader  lease.Fence // with Seen, names the newest Offer received
 	Seen    uint64
 	Roster  uint64 // version of the newest whole roster received
@@ -71,7 +72,7 @@ type summaryHead Summary
 func (m *summaryHead) fields(c *codec) {
 	m.Tenure.fields(c)
 	m.Renewal.fields(c)
-	c.flags(&m.Urgent, &m.Lossy, &m.Deaf)
+	c.flags(&m.Urgent, &m.Lossy, &m.Deaf, &m.Within)
 	c.fence(&m.Leader)
 	number(c, &m.Seen)
 	number(c, &m.Roster)
@@ -140,6 +141,10 @@ type Use struct {
 	Wants *water.Curve
 	Level water.Level // at which its offer holds its nodes back; water.Top if it does not
 	Ask   Ask         // zero unless Wants is set, and some of its nodes have budgets of writes
+
+	// StuckWithin is the sum of the Stuck of the nearest shared parts within. Those are told of apart, and perhaps
+	// later, so only the rest of Stuck is as old as Wants. It is zero unless Wants is set.
+	StuckWithin power.Watts
 }
 
 func (u *Use) fields(c *codec) {
@@ -148,8 +153,11 @@ func (u *Use) fields(c *codec) {
 	c.watts(&u.Stuck)
 	c.curve(&u.Wants)
 	c.level(&u.Level)
-	if c.decoding || u.Ask != (Ask{}) { // a HallSummary has no room even for zeros
+	if c.decoding || u.Ask != (Ask{}) || u.StuckWithin != 0 { // a HallSummary has no room even for zeros
 		u.Ask.fields(c)
+	}
+	if c.decoding || u.StuckWithin != 0 {
+		c.watts(&u.StuckWithin)
 	}
 }
 

@@ -104,9 +104,16 @@ func (f filler) fillForHalls(v reflect.Value) {
 	case *HallSummary: // a hall's summary names no enclave or part, and tells nothing of ramps
 		f.fillKind(v)
 		s := &p.Summary
-		s.Uses[0].Part, s.Uses[0].Ask = Whole, Ask{}
+		s.Uses[0].Part, s.Uses[0].Ask, s.Uses[0].StuckWithin = Whole, Ask{}, 0
+		s.Uses[0].Wants = *filled[*water.Curve](f)
 		*s = Summary{Tenure: Tenure{Session: s.Session}, Renewal: s.Renewal, Leader: s.Leader, Seen: s.Seen, Roster: s.Roster, Totals: s.Totals, Uses: s.Uses, Unproven: s.Unproven}
 		s.Totals.FailedSensors = 0
+	case *Use: // an enclave wants at most 2^29 W at all levels together, and this leaves a quarter of that for each
+		if f.fillKind(v); p.Wants != nil {
+			for i := range p.Wants {
+				p.Wants[i] /= 4
+			}
+		}
 	case *Ask:
 		*p = Ask{power.Watts(f.upTo(maxAsk)), power.Watts(f.upTo(maxAsk))}
 	case *Fraction:
