@@ -128,7 +128,8 @@ func (l *leader) sync() {
 		}
 		if e.tenure.Fence.Revision != e.Fence {
 			e.lapsed += e.tenure.summary.OffRamp // a successor cannot know of those
-			e.tenure, l.byManager = tenure{Tenure: e.lease.Tenure()}, nil
+			// What its sensors have proved stays proved. Or takeovers that overlap would hold a change up for good.
+			e.tenure, l.byManager = tenure{Tenure: e.lease.Tenure(), evidence: evidence{proven: e.tenure.evidence.proven}}, nil
 			e.placed.BeginTenure()
 			l.rebalanceSoon()
 		}

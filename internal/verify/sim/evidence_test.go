@@ -277,3 +277,19 @@ func TestASilentNodeOnTrialKeepsItsRangeReserved(t *testing.T) {
 		t.Fatal(s.overdraw(s.limits[0]))
 	}
 }
+
+// Each enclave has a dead node, whose sensor every successor waits for. They get successors in turn.
+func TestTakeoversThatOverlapDoNotHoldUpALowering(t *testing.T) {
+	s := newScript(t, 3, ample)
+	s.node(2).self().down()
+	s.node(4).self().down()
+	s.wait(longWait)
+	for turn := range 8 {
+		s.after(time.Duration(turn)*2*time.Second, func() { s.restart(s.managerFor(s.node(1 + turn%2*2))) })
+	}
+	s.wait(time.Second)
+	lowering := s.save(capOf(1000))
+	if !s.await(5*time.Second, func() bool { return s.log.state.Enforced(lowering) }) {
+		t.Error("the lowering is not called enforced")
+	}
+}
