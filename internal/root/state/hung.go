@@ -49,10 +49,17 @@ func (s *State) resumeRaises() {
 	}
 }
 
+// endHang is for a node that its enclave has released, which keeps nothing for it.
+func (s *State) endHang(n *Node) {
+	if n.Hung && s.Format() >= Format7 {
+		s.recordHangs([]Hang{{Node: n.Name}})
+	}
+}
+
 func (s *State) recordHangs(hangs []Hang) {
 	for _, h := range hangs {
 		n := s.nodes[h.Node]
-		if n == nil {
+		if n == nil || h.On && n.Joined == s.Revision && s.Format() >= Format7 { // its last enclave's word is out of date
 			continue
 		}
 		if n.Hung, n.HungAt = h.On, h.Setting; h.On {

@@ -162,6 +162,7 @@ func (s *State) transfer(released []*Node) {
 	}
 	s.takeOut(released)
 	for _, n := range released {
+		s.endHang(n)
 		if n.Target == "" {
 			s.depart(n)
 			continue

@@ -52,3 +52,16 @@ func TestRoomIsKeptOnceForAHungNodesFloorAboveItsSetting(t *testing.T) {
 	s.untilEnforced(raise)
 	s.finish()
 }
+
+// The node answers and is moved before the roots have seen a reading that says so.
+func TestANodeThatIsReleasedIsNoLongerHung(t *testing.T) {
+	s := newHoldScript(t, "n[1-4]", datasheet.NeverReclaim)
+	reconnect := s.isolate(s.node(1).self())
+	s.until("it is on record as hung", func() bool { return s.log.state.Node("n1").Hung })
+	s.lose(traffic(nil, nil, wire.KindReadings))
+	reconnect()
+	s.enforce(moveOf("n1", "e002"))
+	if s.log.state.Node("n1").Hung {
+		t.Error("its new enclave is taken to keep its watts")
+	}
+}
