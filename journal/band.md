@@ -58,7 +58,7 @@ A job that rises under a ramp does so in steps. A node takes a twentieth of its 
 
 Three brief falls are not ramped back up. A fourth, a lease that ran out unknown to its manager, [now is](bugs/ramps/unseen-lapses-and-margins.md).
 
-- **Watts in transit come back at once.** Those are the wants of nodes that move or do not answer, and the size of a change of floors, for 2 s and two `settle`s. They can hide another fall of that size for as long.
+- **Watts in transit come back at once.** Those are the wants of nodes that move or do not answer, and the size of a change of floors, for 2 s and two `settle`s. They can hide another fall of that size for as long. [Moves and floors end sooner](bugs/ramps/transits-hide-a-fall.md) once they are done.
 - **A lease counts as run out once its manager must assume so,** which on a fast clock is a moment early.
 - **When the roots return just as one node's lease ends,** the others may be cut for its enclave's sake, and get those watts back a summary or two later.
 

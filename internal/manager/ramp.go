@@ -56,7 +56,7 @@ func (e *enclave) reportRamp(now clock.Time, s *wire.Summary) {
 		if now < n.trough.returnsUntil {
 			r.returning++
 		}
-		if n.Leaving != 0 && !n.hasFallen(now) {
+		if n.Leaving != 0 && !n.hasFallen(now) && !n.lost(now) { // one that hangs may never leave, and what it keeps is stuck
 			s.Leaving += min(max(n.want()-n.Floor, 0), n.lease.Most())
 		}
 		if n.served(now) {

@@ -184,7 +184,7 @@ func (n *member) grant(now clock.Time) {
 		n.awaited = now
 	}
 	e.manager.backlog.grants++
-	g.Want, g.Job, g.Pace, g.Witness, g.Moved = n.estimate.Shown(), n.jobTag(), pace, n.witness, n.Addr != n.listed
+	g.Want, g.Job, g.Pace, g.Witness, g.Moved = n.shownWant(), n.jobTag(), pace, n.witness, n.Addr != n.listed
 	g.Cause, g.AtMax, g.Ramped = n.cause(), !wire.Throttled(n.most()-g.Headroom, n.Range.Span()), e.ramped()
 	n.askInGrant(now, g)
 	g.Handle, g.Writes = n.handle, n.thrift.Budget.Tell(now)

@@ -28,6 +28,8 @@ type trough struct {
 	base      power.Watts // the least that it has drawn since its want became a guess; 0 before its first report
 	shown     power.Watts // the most that it has drawn since then, which a later cut does not disprove
 	brought   power.Watts // what its last manager took it to want, until a reading has tested that
+	arrived   clock.Time  // when it was first heard after a move; 0 if it has not moved
+	moves     bool        // its sensor shows a move or may yet, which says nothing of its want
 	reported  bool        // this manager has had a report
 	keptFloor power.Watts // the higher floor that it has kept while out of reach; 0 for none
 
@@ -50,7 +52,7 @@ func (t *trough) beginJob(now clock.Time) { t.low, t.before, t.shown, t.jobBegan
 func (n *member) watchDraw(now clock.Time, r *wire.Report) {
 	t := &n.trough
 	n.inheritTrough(now, r)
-	n.followBrought(r)
+	n.followBrought(now, r)
 	n.followShown(r)
 	if r.Draw == 0 { // its agent has just started, and has no reading yet
 		return
@@ -74,14 +76,23 @@ func (n *member) inheritTrough(now clock.Time, r *wire.Report) {
 	}
 }
 
-// followBrought keeps the want of a node that comes from another manager. A move takes it to its floor, where it reads like
+// followBrought keeps the want of a node that leaves, or comes from another manager. A move takes it to its floor, where it reads like
 // an idle node, and a slow device would not show its demand again before its watts had left the ramp.
-func (n *member) followBrought(r *wire.Report) {
+func (n *member) followBrought(now clock.Time, r *wire.Report) {
 	t, s := &n.trough, &r.Sensed
 	if !t.reported && r.Floor != 0 && n.enclave.ramped() {
-		t.brought = r.Want
+		if t.brought = r.Want; !n.lease.Inherited() {
+			t.arrived = now
+		}
 	}
-	if heldBack := s.AtBound || wire.Fell(s.Unsteady, n.Range.Span()); !heldBack || s.Bound-s.Unsteady >= t.brought {
+	if n.Leaving != 0 && n.enclave.ramped() {
+		t.brought = n.want()
+	}
+	t.moves = t.brought != 0 && (n.Leaving != 0 || t.arrived != 0 && now.Sub(t.arrived) < n.measuring())
+	switch heldBack := s.AtBound || wire.Fell(s.Unsteady, n.Range.Span()); {
+	case t.moves && !heldBack && r.Draw != 0:
+		t.brought = min(t.brought, max(n.estimate.Want, r.Draw))
+	case !t.moves && (!heldBack || s.Bound-s.Unsteady >= t.brought):
 		t.brought = 0
 	}
 }

@@ -83,10 +83,21 @@ func (n *member) observe(now clock.Time, r *wire.Report) bool {
 func (m *Manager) leaderAhead() time.Duration { return m.welcome.Stamp.Sub(m.welcomed) }
 
 func (n *member) want() power.Watts {
+	if n.trough.moves {
+		return n.trough.brought
+	}
 	if n.isBudgeted() {
 		return max(n.thrift.Want, n.trough.brought)
 	}
 	return max(n.estimate.Want, n.trough.brought)
+}
+
+// shownWant returns the want that grants carry, which the node takes to its next manager.
+func (n *member) shownWant() power.Watts {
+	if n.trough.moves {
+		return n.trough.brought
+	}
+	return n.estimate.Shown()
 }
 
 // jobTag returns the short form of the job's key that grants carry.

@@ -56,7 +56,7 @@ func (b *borrower) followPayments() {
 	}
 	l, paid := b.leader, b.leader.state.Uncredited()
 	if b.loan.Stage() == offers.Borrowing {
-		l.ramp.transits.add(l.passed, paid-b.uncredited)
+		l.ramp.transits.unknown.add(l.passed, paid-b.uncredited)
 	}
 	b.uncredited = paid
 }

@@ -18,9 +18,6 @@ const (
 	// rampPassing is how much of the ramp may pass in a second from nodes whose demand falls to others.
 	// Small jobs end and dip all the time, and would otherwise take the machine down to its floors.
 	rampPassing = 5 * time.Second
-
-	// transitTime is how long watts may be in transit, beyond two settlings. A node that has been without them for longer is ramped up again.
-	transitTime = 2 * time.Second
 )
 
 // ramp bounds how fast the machine's draw rises. A node may draw its whole setting at any moment, so it is the
@@ -42,16 +39,7 @@ type ramp struct {
 	falls   recent      // watts that nodes have lost, which may still be held for them
 	fellFar bool        // those are more than may pass to other nodes in a second
 
-	// Watts are in transit if their nodes still want them, and are about to get them back. They are missing
-	// from the wants while those nodes change enclave, and from the headroom while a floor changes.
-	transits  recent
-	moves     recent      // the transits of nodes that have left their enclaves
-	inTransit power.Watts // the sum of transits, moves and leaving
-	leaving   power.Watts // the sum of the summaries', at the last rebalance, and what they have gained since
-	floors    power.Watts // what the floors took from the ceiling then
-
-	answering    uint32     // nodes, before the present moves began
-	moverAwaited clock.Time // when fewer last answered
+	transits transits
 
 	inherited wire.Allowance // the last leader's, as far as it is known
 	logged    wire.Allowance // the last leader's, in its last entry
@@ -81,50 +69,13 @@ func (r *recent) sumSince(since clock.Time) (sum power.Watts) {
 	return sum
 }
 
-// handoverBegan returns when the slowest handover of watts that ends now would have begun.
-func (l *leader) handoverBegan(now clock.Time) clock.Time {
-	return now.Add(-transitTime - 2*l.state.LongestSettle())
-}
-
-// followTransits finds the watts that are in transit now.
-func (l *leader) followTransits(now clock.Time) {
-	r := &l.ramp
-	var leaving power.Watts
-	var answering uint32
-	for _, e := range l.enclaves {
-		leaving += e.tenure.summary.Leaving
-		answering += e.tenure.summary.Totals.Answering
-	}
-	if r.leaving == 0 && len(r.moves) == 0 {
-		r.answering = answering
-	} else if answering < r.answering {
-		r.moverAwaited = now
-	}
-	r.moves.add(now, r.leaving-leaving) // those nodes have yet to be heard in their new enclaves
-	// A higher floor leaves the headroom before it is granted, and only then does its manager say how much headroom it replaces.
-	r.transits.add(now, l.neededFloors()-r.floors)
-	r.leaving, r.floors = leaving, l.neededFloors()
-	if l.cap.Headroom() == 0 { // all nodes go to their floors, as in a recovery
-		r.transits, r.moves = nil, nil
-	}
-	began := l.handoverBegan(now)
-	r.inTransit = leaving + r.transits.sumSince(began)
-	if r.moverAwaited >= began { // a silence that costs no lease must cost no watts
-		began = began.Add(-lease.NodeTerm)
-	}
-	r.inTransit += r.moves.sumSince(began)
-}
-
-// neededFloors counts those that wait to be reserved too.
-func (l *leader) neededFloors() power.Watts { return l.state.Ceiling() - l.cap.Headroom() }
-
 // lower takes off watts that nodes have stopped drawing.
 func (r *ramp) lower(fallen power.Watts) { r.allowed = max(r.allowed-float64(fallen), 0) }
 
 // extend adds watts that nodes were drawing already, and that the allowance did not count.
 func (r *ramp) extend(now clock.Time, watts power.Watts) {
 	r.allowed += float64(watts)
-	r.transits.add(now, watts)
+	r.transits.floors.add(now, watts)
 }
 
 // shed takes in watts that nodes have stopped wanting. Those that may not pass to other nodes come off the ramp.
@@ -149,7 +100,7 @@ func (l *leader) allowance(seq uint64) wire.Allowance {
 	if l.state.Schedule.Ramp == 0 {
 		return wire.Allowance{}
 	}
-	return wire.Allowance{Leader: l.fence.Revision, Seq: seq, Headroom: power.Watts(l.ramp.allowed), InTransit: l.ramp.inTransit}
+	return wire.Allowance{Leader: l.fence.Revision, Seq: seq, Headroom: power.Watts(l.ramp.allowed), InTransit: l.ramp.transits.sum()}
 }
 
 // beginRamp goes on from the last leader's offers, until a manager tells of its allowance.
@@ -172,27 +123,17 @@ func (l *leader) beginRamp(now clock.Time) {
 	inTransit := l.loggedTransits()
 	allowed := max(offers, min(l.state.Allowance.Headroom, offers+waiting+inTransit+l.state.Schedule.Band))
 	l.ramp = ramp{
-		allowed: float64(allowed), raised: now, floors: l.state.Floors(), band: band{watts: l.state.Schedule.Band, perNode: l.state.Schedule.Band},
+		allowed: float64(allowed), raised: now, transits: transits{neededFloors: l.state.Floors()}, band: band{watts: l.state.Schedule.Band, perNode: l.state.Schedule.Band},
 		inherited: wire.Allowance{Headroom: allowed, InTransit: inTransit}, logged: l.state.Allowance,
 	}
-	l.ramp.transits.add(now, inTransit)
-}
-
-// loggedTransits returns the watts that were in transit at the log's last entry, since every manager that knew of them may have
-// died with the leader. It returns none after a longer outage, in which nobody has drawn them.
-func (l *leader) loggedTransits() power.Watts {
-	now, known := l.root.Now()
-	if age := time.Duration(now.Until-l.state.Schedule.Now.Until) * time.Second; !known || age > transitTime {
-		return 0
-	}
-	return l.state.Allowance.InTransit
+	l.ramp.transits.unknown.add(now, inTransit)
 }
 
 // followRamp takes in a summary before it becomes the tenure's newest.
 func (e *enclave) followRamp(now clock.Time, s *wire.Summary) {
 	r, last := &e.leader.ramp, &e.tenure.summary
 	e.count(s)
-	r.leaving += max(s.Leaving-last.Leaving, 0) // or these would hide as many watts whose nodes have just left
+	r.transits.leaving += max(s.Leaving-last.Leaving, 0) // or these would hide as many watts whose nodes have just left
 	e.drawn = max(s.Drawn, min(e.drawn, s.Drawn+e.unsurveyed(now, s)))
 	e.unsure = e.drawn > s.Drawn
 	if !e.inheritedUnheard() {
@@ -236,7 +177,7 @@ func (r *ramp) inherit(now clock.Time, a wire.Allowance) {
 		a = r.logged
 	}
 	r.allowed = max(r.allowed+float64(a.Headroom-r.inherited.Headroom), 0)
-	r.transits.add(now, a.InTransit-r.inherited.InTransit)
+	r.transits.unknown.add(now, a.InTransit-r.inherited.InTransit)
 	r.inherited = a
 }
 
@@ -277,7 +218,7 @@ func (e *enclave) keepOffRamp(now clock.Time) {
 func (l *leader) rampedHeadroom(now clock.Time) power.Watts {
 	r, rate, headroom := &l.ramp, l.state.Schedule.Ramp, l.headroom()
 	if rate == 0 {
-		*r = ramp{allowed: float64(headroom), raised: now, floors: l.neededFloors(), shared: headroom, reach: l.cap.Headroom()}
+		*r = ramp{allowed: float64(headroom), raised: now, transits: transits{neededFloors: l.neededFloors()}, shared: headroom, reach: l.cap.Headroom()}
 		return headroom
 	}
 	l.followTransits(now)
@@ -294,7 +235,9 @@ func (l *leader) rampedHeadroom(now clock.Time) power.Watts {
 	wanted, unheard, offRamp := l.sumClaims(now)
 	inHand := float64(l.rampMargin(wanted)) + perSecond*rampLead.Seconds()
 	goal := min(float64(wanted)+inHand, float64(headroom)) + float64(r.band.watts)
-	kept := min(r.allowed, min(float64(wanted+unheard)+inHand, float64(headroom))+float64(r.inTransit+r.band.watts))
+	// A hall's loan may follow the wants down during a move, but no move makes room under the cap.
+	usable := min(min(float64(wanted+unheard)+inHand, float64(headroom))+float64(r.transits.fromWants), float64(l.cap.Headroom()))
+	kept := min(r.allowed, usable+float64(r.transits.fromHeadroom+r.band.watts))
 	r.allowed, r.raised = max(min(r.allowed+rise, goal), kept), now
 	r.binds = power.Watts(r.allowed) < min(wanted, headroom)
 	r.shared, r.fellFar = min(power.Watts(r.allowed)+offRamp, headroom), float64(r.falls.sumSince(l.handoverBegan(now))) > passing
@@ -321,10 +264,14 @@ func (l *leader) sumClaims(now clock.Time) (wanted, unheard, offRamp power.Watts
 		if !e.heardLately(now) {
 			e.keepOffRamp(now)
 		}
-		if e.lapsed > 0 {
-			e.lapsed = min(e.lapsed, claim.Fixed, e.whole().Held()-e.lease.Kept()) // what nodes keep never lapses
+		stuck := claim.Fixed
+		if len(claim.Zones) > 0 && len(e.lines) > 1 { // some may still count among its parts' wants
+			stuck = max(stuck, min(e.stuck(), claim.Wanted()))
 		}
-		off := min(e.lapsed+e.tenure.summary.OffRamp, claim.Fixed)
+		if e.lapsed > 0 {
+			e.lapsed = min(e.lapsed, stuck, e.whole().Held()-e.lease.Kept()) // what nodes keep never lapses
+		}
+		off := min(e.lapsed+e.tenure.summary.OffRamp, stuck)
 		wanted, offRamp = wanted+claim.Wanted()-off, offRamp+off
 		if claim.Fixed == 0 && len(claim.Zones) > 0 && e.knowsItsOffers() {
 			e.wanted = timedWatts{claim.Wanted(), now}

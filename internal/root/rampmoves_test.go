@@ -15,7 +15,7 @@ func TestOneMoveHidesNoOtherFromARamp(t *testing.T) {
 	l.state.Apply(1, state.Command{Genesis: &state.Genesis{Limits: state.Limits{Min: 100, Max: 300, EnclaveSize: 64}, Cap: 30_000, Nodes: "n[1-128]"}})
 	l.books = offers.Open(now, l.state, l.fence, nil)
 	l.cap.Limit = l.books.Cap()
-	l.ramp.floors = l.neededFloors()
+	l.ramp.transits.neededFloors = l.neededFloors()
 	for _, e := range l.state.Enclaves {
 		lease := l.books.Enclave(e.Name)
 		l.enclaves = append(l.enclaves, &enclave{Enclave: e, leader: l, lease: lease, lines: []*line{{Line: lease.Whole()}}})
@@ -28,7 +28,7 @@ func TestOneMoveHidesNoOtherFromARamp(t *testing.T) {
 		}
 		l.followTransits(now)
 	}
-	if l.ramp.inTransit != 4700 {
-		t.Errorf("%v are in transit", l.ramp.inTransit)
+	if l.ramp.transits.sum() != 4700 {
+		t.Errorf("%v are in transit", l.ramp.transits.sum())
 	}
 }

@@ -85,7 +85,7 @@ func Run(seed uint64, trace Trace) (failure *Failure) {
 		s.drawUpgrade(seed)
 	}
 	if seed >= FirstRampSeed {
-		s.runUnderRamp(seed >= FirstBandSeed)
+		s.runUnderRamp(seed)
 		return nil
 	}
 	s.startAll()

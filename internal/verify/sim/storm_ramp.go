@@ -45,8 +45,11 @@ type rampStory struct {
 // FirstBandSeed and the ramp seeds after it give the ramp a band.
 const FirstBandSeed = FirstRampSeed + 500_000_000_000
 
-func (s *storm) runUnderRamp(banded bool) {
-	r := &rampStory{storm: s, ceiling: s.genesis.Cap}
+// FirstRestlessSeed and the ramp seeds up to FirstBandSeed keep watts in transit while the draw falls.
+const FirstRestlessSeed = FirstRampSeed + 200_000_000_000
+
+func (s *storm) runUnderRamp(seed uint64) {
+	r, banded := &rampStory{storm: s, ceiling: s.genesis.Cap}, seed >= FirstBandSeed
 	if banded {
 		r.band = s.watts(1000, 5000)
 	}
@@ -70,6 +73,8 @@ func (s *storm) runUnderRamp(banded bool) {
 	stories := []func(){r.demandNoLoss, r.demandNoJump}
 	if banded {
 		stories = append(stories, r.demandFreeSwings)
+	} else if seed >= FirstRestlessSeed {
+		stories = []func(){r.demandNoHiddenFall}
 	}
 	pick(s.world, stories...)()
 }
@@ -145,11 +150,60 @@ func (r *rampStory) demandNoJump() {
 	if r.chance(0.3) {
 		r.soon(r.span(0, 2*time.Second), func() { r.takeDown(pick(r.world, r.leader().self(), r.managerFor(r.anyNode())), time.Second) })
 	}
+	r.demandRampFrom(low)
+}
+
+func (r *rampStory) demandRampFrom(low power.Watts) {
 	for seconds := int64(1); seconds <= 10; seconds++ {
 		if draw := r.drawOver(time.Second); draw > low+r.band+seedRamp.Over(seconds)+rampSlack {
 			r.fail("ramp", "in %d s the draw rose from %d W to %d W: %s", seconds, low, draw, r.potentials())
 		}
 	}
+}
+
+// demandNoHiddenFall is demandNoJump while watts seem to be in transit all the time.
+func (r *rampStory) demandNoHiddenFall() {
+	gap := r.span(time.Second, 2*time.Second) + 3*r.genesis.Device.Settle + 3*r.genesis.Device.Write
+	pick(r.world, r.keepRegrouping, r.keepChangingFloors, r.hangLeavers)(gap)
+	r.run(gap)
+	lift := pick(r.world, r.lowerTheCap, r.holdRack, r.narrowRack, r.idleRack)()
+	low := r.drawOver(2 * gap)
+	lift()
+	r.demandRampFrom(low)
+}
+
+// alternate makes two requests in turn for the rest of the run.
+func (r *rampStory) alternate(gap time.Duration, requests ...state.Request) {
+	for turn := range int(time.Minute / gap) {
+		r.soon(time.Duration(turn)*gap, func() { r.ask(requests[turn%2]) })
+	}
+}
+
+func (r *rampStory) keepRegrouping(gap time.Duration) {
+	r.alternate(gap, state.Request{Kind: state.SplitEnclave, Name: "e001", To: "e003"},
+		state.Request{Kind: state.MergeEnclaves, Names: []string{"e003"}, To: "e001"})
+}
+
+// keepChangingFloors changes those of idle nodes, so that no floor lifts the draw.
+func (r *rampStory) keepChangingFloors(gap time.Duration) {
+	for _, n := range r.others {
+		r.setDemand(n, lowest)
+	}
+	r.alternate(gap, floorsOf(r.others, lowest+300), floorsOf(r.others, lowest))
+}
+
+// hangLeavers has nodes keep their settings and hang, so that their move or removal never ends.
+func (r *rampStory) hangLeavers(time.Duration) {
+	hung := r.others[:2]
+	r.holding = true
+	r.ask(state.Request{Kind: state.SetHardware, Nodes: namesOf(hung), Hold: datasheet.KeepSetting.Spec()})
+	r.run(5 * time.Second)
+	for _, n := range hung {
+		n.self().pause()
+	}
+	r.run(r.span(0, 4*time.Second))
+	r.ask(state.Request{Kind: state.MoveNodes, Nodes: namesOf(hung), To: pick(r.world, "e001", "e002")})
+	r.ask(state.Request{Kind: pick(r.world, state.RemoveNodes, state.RevokeKeys), Nodes: namesOf(hung)})
 }
 
 // demandFreeSwings dips the rack again and again by most of the band, perhaps during a failure that costs no lease.

@@ -1,0 +1,118 @@
+package root
+
+import (
+	"slices"
+	"time"
+
+	"wattlease/internal/base/clock"
+	"wattlease/internal/base/power"
+	"wattlease/internal/protocol/lease"
+	"wattlease/internal/root/state"
+)
+
+const (
+	// transitTime is how long watts may be in transit, beyond two settlings. A node that has been without them for longer is ramped up again.
+	transitTime = 2 * time.Second
+
+	// arrivalTime is how long watts stay in transit after the leader has seen their change end, for the wants that follow it.
+	arrivalTime = 500 * time.Millisecond
+)
+
+// transits are the watts that a ramp keeps because their nodes still want them, and are about to get them back. They
+// can hide a fall of their size, so each kind ends with its cause. Or one change after another would hide it for good.
+type transits struct {
+	leaving power.Watts // the sum of the summaries', at the last rebalance, and what they have gained since
+	moves   recent      // of nodes that have left their enclaves
+	silent  int         // the fewest nodes that have lately not answered
+	allBack clock.Time  // when no more than those last were silent
+	awaited clock.Time  // when more last were, or some wants were unknown
+
+	floors       recent      // of floors that change
+	neededFloors power.Watts // what the floors took from the ceiling, at the last rebalance
+	floorChanged clock.Time  // when a change of floors was last under way
+
+	unknown recent // whose end this leader cannot see: its predecessor's, and a hall's credit
+
+	// The sums, as of the last rebalance.
+	fromWants    power.Watts // missing from the wants, while nodes change enclave
+	fromHeadroom power.Watts // may be missing from the headroom too
+}
+
+func (t *transits) sum() power.Watts { return t.fromWants + t.fromHeadroom }
+
+// handoverBegan returns when the slowest handover of watts that ends now would have begun.
+func (l *leader) handoverBegan(now clock.Time) clock.Time {
+	return now.Add(-transitTime - 2*l.state.LongestSettle())
+}
+
+// followTransits finds the watts that are in transit now.
+func (l *leader) followTransits(now clock.Time) {
+	t := &l.ramp.transits
+	var leaving power.Watts
+	for _, e := range l.enclaves {
+		leaving += e.tenure.summary.Leaving
+	}
+	t.moves.add(now, t.leaving-leaving) // those nodes have yet to be heard in their new enclaves
+	// A higher floor leaves the headroom before it is granted, and only then does its manager say how much headroom it replaces.
+	t.floors.add(now, l.neededFloors()-t.neededFloors)
+	t.leaving, t.neededFloors = leaving, l.neededFloors()
+	if l.cap.Headroom() == 0 { // all nodes go to their floors, as in a recovery
+		t.moves, t.floors, t.unknown = nil, nil, nil
+	}
+
+	began := l.handoverBegan(now)
+	moversBegan := began.Add(-lease.NodeTerm) // a silence that costs no lease must cost no watts
+	l.followSilence(now, moversBegan)
+	if len(t.floors) > 0 && (t.awaited == now || slices.ContainsFunc(l.enclaves, (*enclave).changesFloors)) {
+		t.floorChanged = now
+	}
+	t.fromWants = leaving + t.moves.sumUnderWay(now, moversBegan, t.awaited)
+	t.fromHeadroom = t.floors.sumUnderWay(now, began, t.floorChanged) + t.unknown.sumSince(began)
+}
+
+// sumUnderWay is sumSince for changes that were last seen under way at some time. Once that is past, only new amounts count.
+func (r *recent) sumUnderWay(now, since, underWay clock.Time) power.Watts {
+	if arrived := now.Add(-arrivalTime); underWay < arrived {
+		since = arrived
+	}
+	return r.sumSince(since)
+}
+
+// followSilence notes whether some node that moves may be unheard. Those that have been silent since some time are taken for dead.
+func (l *leader) followSilence(now, since clock.Time) {
+	t, silent, known := &l.ramp.transits, 0, true
+	for _, e := range l.enclaves {
+		switch {
+		case e.Hall != nil:
+		case e.heardLately(now) && e.tenure.summary.Roster >= e.Roster && e.wantsAreWhole() && e.knowsItsOffers():
+			silent += len(e.Members) - e.answering()
+		case e.abandoned(now):
+			silent += len(e.Members)
+		default:
+			known = false
+		}
+	}
+	if known && (silent <= t.silent || t.allBack < since) {
+		t.silent, t.allBack = silent, now
+	} else {
+		t.awaited = now
+	}
+}
+
+// changesFloors reports whether some member has yet to get a floor, or to acknowledge it.
+func (e *enclave) changesFloors() bool {
+	return slices.ContainsFunc(e.Members, func(n *state.Node) bool { return n.FloorSince != 0 || n.Unconfirmed || n.Entering })
+}
+
+// neededFloors counts those that wait to be reserved too.
+func (l *leader) neededFloors() power.Watts { return l.state.Ceiling() - l.cap.Headroom() }
+
+// loggedTransits returns the watts that were in transit at the log's last entry, since every manager that knew of them may have
+// died with the leader. It returns none after a longer outage, in which nobody has drawn them.
+func (l *leader) loggedTransits() power.Watts {
+	now, known := l.root.Now()
+	if age := time.Duration(now.Until-l.state.Schedule.Now.Until) * time.Second; !known || age > transitTime {
+		return 0
+	}
+	return l.state.Allowance.InTransit
+}
