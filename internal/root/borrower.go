@@ -90,6 +90,9 @@ func (b *borrower) receive(now clock.Time, from netip.AddrPort, m *wire.HallOffe
 	if m.HallID != tie.HallID || m.Offer.Session != b.session() || m.Offer.Leader.Epoch < tie.Base.Version.Epoch {
 		return
 	}
+	if m.Roots.Epoch == tie.Listed.Epoch && m.Roots.Index < tie.Listed.Index { // its roots were removed or rolled back; see reboots.go
+		return
+	}
 	// A restore of the site may be a rehearsal, so the hall follows it only if it hears nothing else for a while.
 	if known := max(tie.Base.Version.Epoch, b.offer.Offer.Leader.Epoch); known != 0 && m.Offer.Leader.Epoch > known && !b.rival.outlasts(now) {
 		return

@@ -335,6 +335,7 @@ func (o hallsOutbox) Send(to netip.AddrPort, m wire.Message) {
 	h := e.savedHall
 	message := wire.HallOffer{HallID: wire.HallID{Hall: offer.Enclave, Serial: h.Serial}, Declared: h.Terms.Declared, Left: h.Terms.Left, Offer: *offer, Date: o.root.dateMillis()}
 	message.Watched, message.Minimum = h.Terms.Watched > 0, max(h.Minimum-e.minimumShort, 0)
+	message.Roots = o.root.rootsVersion()
 	if !h.Outside() { // an operator may remove such a hall at any moment
 		message.Base, message.From = h.Published, e.lendsFrom
 	}

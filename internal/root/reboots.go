@@ -33,11 +33,18 @@ func (b *reboot) hearCache(followed uint64, roots wire.RootsVersion) {
 
 // isVouchedFor reports whether a cache has been heard, and none has shown a change of the roots that this one lacks.
 func (r *Root) isVouchedFor() bool {
-	return r.reboot.heardCache && (r.config.RootsVersion == nil || !r.reboot.latestRoots.After(r.config.RootsVersion()))
+	return r.reboot.heardCache && !r.reboot.latestRoots.After(r.rootsVersion())
+}
+
+func (r *Root) rootsVersion() wire.RootsVersion {
+	if r.config.RootsVersion == nil {
+		return wire.RootsVersion{}
+	}
+	return r.config.RootsVersion()
 }
 
 // hasNewDoubt reports whether this leader doubts the disks, and has yet to get that saved.
-// A site has no managers or agents to ask. A cluster that waits for an operator anyway needs no second doubt.
+// A site leaves that to its halls, which take no offer from older roots than they know. A cluster that waits for an operator anyway needs no second doubt.
 func (r *Root) hasNewDoubt() bool {
 	s := r.state
 	rebooted := r.config.AfterReboot != nil && r.config.AfterReboot() && !r.isVouchedFor()

@@ -94,7 +94,7 @@ type Config struct {
 	// Roots returns the cluster's own, by which a site knows its restores. Only a hall needs it.
 	Roots func() wire.RootSums
 
-	// AfterReboot, if set, is consensus.Replica.AfterReboot. RootsVersion is then that of the saved list of roots. See reboots.go.
+	// AfterReboot, if set, is consensus.Replica.AfterReboot. RootsVersion, if set, is that of the saved list of roots. See reboots.go.
 	AfterReboot  func() bool
 	RootsVersion func() wire.RootsVersion
 

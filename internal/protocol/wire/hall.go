@@ -169,6 +169,8 @@ type HallOffer struct {
 	From    power.Watts // what the loan counts from, which passes Base during a lowering; 0 for whichever base the hall has
 	Minimum power.Watts // what the hall is to ask for as early as its jobs' minimums, if it wants that much
 
+	Roots RootsVersion // of the site's own list; zero from a site of 0.6.0
+
 	age age
 }
 
@@ -187,6 +189,8 @@ func (m *HallOffer) fields(c *codec) {
 	c.watts(&m.From)
 	m.age.note(c)
 	c.watts(&m.Minimum)
+	number(c, &m.Roots.Epoch)
+	number(c, &m.Roots.Index)
 }
 
 // RootSums has a checksum of the address of each of a cluster's roots, and zeros in the other places.

@@ -11,6 +11,7 @@ import (
 	"wattlease/internal/base/power"
 	"wattlease/internal/policy/allocate"
 	"wattlease/internal/protocol/wire"
+	"wattlease/internal/root"
 	"wattlease/internal/root/state"
 	"wattlease/internal/verify/audit"
 	"wattlease/internal/verify/record"
@@ -749,6 +750,23 @@ func TestAHallThatReturnsCutsNoNodeThatKeptItsSetting(t *testing.T) {
 			s.verdict()
 		})
 	}
+}
+
+func TestAHallBorrowsNothingFromOlderRootsThanItKnows(t *testing.T) {
+	s := newSiteScript(t, "ideal", 0)
+	tie, leader := s.east.log.state.Tie, s.east.leader()
+	version := wire.RootsVersion{Epoch: tie.Base.Version.Epoch, Index: 9}
+	news := &wire.RootsForHall{HallID: tie.HallID, List: wire.RootList{RootsVersion: version}}
+	copy(news.List.Addresses[:], tie.Roots)
+	leader.root.Receive(leader.now(), s.leader().addr, news)
+	for _, r := range s.roots {
+		r.equip = func(c *root.Config) { c.RootsVersion = func() wire.RootsVersion { return version } }
+	}
+	s.killAll(processesOf(s.roots))()
+	s.wait(15 * time.Second)
+	s.stays(siteCap/2, 5*time.Second)
+	version.Index--
+	s.until("the hall is back at its base", func() bool { return s.east.has(hallBase) })
 }
 
 func TestAHallDoesNotComplainOfARestoredSiteThatAnswers(t *testing.T) {

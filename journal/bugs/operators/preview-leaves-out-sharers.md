@@ -7,3 +7,5 @@
 **Fix.** It counts for each of its jobs, and once in the machine's draw.
 
 **Test.** `TestAPreviewNamesAJobThatIsForemostOnNoNode`.
+
+**Changed check.** `jobs.txtar` expected a guest of four nodes to be listed with the two on which it was foremost. It now expects all four.
