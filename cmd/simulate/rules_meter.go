@@ -8,7 +8,7 @@ var meterRules = []rule{
 	{"a steady meter's repeat may be a sample old", "operator/meter/readings.go", "span{poll.from.Add(-m.Sample), poll.to}", "poll"},
 	{"a new value may be from before a missed scrape", "operator/meter/readings.go", "since > m.Sample*3/2 &&", "false &&"},
 	{"a scrape may find a reading that is a sample old", "operator/meter/windows.go", "-b.stood-m.LateError", "-m.LateError"},
-	{"a scrape may fall into a brief dip", "operator/meter/estimate.go", "high-lacking/briefest.Seconds()", "high"},
+	{"a scrape may fall into a brief dip", "operator/meter/estimate.go", "low-lacking(m.cluster.touching(near))/briefest.Seconds()", "low"},
 	{"a meter under its own nodes is wrong", "operator/meter/undernodes.go", "most >= m.atLeast(low-blurred)", "most >= 0.9*(low-blurred)"},
 	{"a meter that was under its nodes stays wrong", "operator/meter/undernodes.go", "m.caught != nil && !m.isMended(shown)", "false"},
 	{"the last reading lowers no bound", "operator/meter/windows.go", "!math.IsInf(m.before, 1)", "false"},

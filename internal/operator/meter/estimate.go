@@ -3,6 +3,7 @@ package meter
 import (
 	"cmp"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -131,12 +132,27 @@ func (m *Meter) lowestDraw(r reading) float64 {
 	if _, known := m.cluster.during(near); !known {
 		return 0
 	}
-	_, high := m.cluster.measuredRange(near)
-	var lacking float64 // in joules
-	for _, d := range m.cluster.touching(near) {
-		lacking += (high - d.least) * d.length().Seconds()
+	low, _ := m.cluster.measuredRange(near)
+	return max(min(lowest, low-lacking(m.cluster.touching(near))/briefest.Seconds()), 0)
+}
+
+// lacking returns the joules by which some seconds sag under the straight lines between them. So a steady rise or fall lacks
+// nothing, such as one that this reader's own load brings. Nor does a second in which more nodes were silent.
+func lacking(seconds []second) (joules float64) {
+	silent := math.Inf(1)
+	for _, d := range seconds {
+		silent = min(silent, d.most-d.least)
 	}
-	return max(min(lowest, high-lacking/briefest.Seconds()), 0)
+	for i, d := range seconds {
+		var line float64
+		for j, before := range seconds[:i] {
+			for k, after := range seconds[i+1:] {
+				line = max(line, before.least+(after.least-before.least)*float64(i-j)/float64(i+1+k-j))
+			}
+		}
+		joules += max(line-(d.most-silent), 0) * d.length().Seconds()
+	}
+	return joules
 }
 
 // Believed reports whether a reading has lately been believed.

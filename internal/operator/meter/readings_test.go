@@ -101,6 +101,15 @@ func TestAJobInStepWithTheScrapesIsNotTakenForLowerLoads(t *testing.T) {
 	}
 }
 
+// Each rise of the load is a ramp of the nodes. If that cost a margin, the load would go on rising.
+func TestARampCostsAScrapedMeterLittle(t *testing.T) {
+	b := newBuilding(t)
+	b.server = &feed.Server{Meter: b.meter, Ahead: time.Hour}
+	b.demand = func(at time.Duration) power.Watts { return 100*kW + kW*power.Watts(at)/power.Watts(time.Second) }
+	b.run(time.Minute)
+	b.expect(time.Minute, 30*kW+rise, usual+rise)
+}
+
 func TestAMeterThatLosesAnInputIsDoubtedUntilItIsMended(t *testing.T) {
 	for gain := 0.6; gain < 0.87; gain += 0.02 { // after the cut to the fallback, the last ones read above their nodes
 		for after := range 4 {
