@@ -254,6 +254,29 @@ func TestNobodyPaysForTheTimeInWhichAPodMayHaveGone(t *testing.T) {
 	}
 }
 
+func TestAJobThatVanishedWholeTakesNothingFromTheNextOnItsNode(t *testing.T) {
+	clustertest.Virtual(t, func(t *testing.T) {
+		s := newSite(t)
+		s.startNodes()
+		first := s.connect()
+		time.Sleep(time.Second)
+		gone := s.start(runningPod("a", "x", "n001", 1))
+		time.Sleep(10 * time.Second)
+		first.kill()
+		s.write(watch.Deleted, gone)
+		time.Sleep(5 * time.Second)
+		next := s.start(runningPod("b", "y", "n001", 1))
+		time.Sleep(20 * time.Second)
+		s.connect()
+		time.Sleep(20 * time.Second)
+		s.write(watch.Modified, finished(next))
+		time.Sleep(2 * dateEvery)
+		if got := s.billedSeconds("b/job/y"); math.Abs(got-40) > 1 {
+			t.Errorf("it pays for %.1f node-seconds of 40", got)
+		}
+	})
+}
+
 func TestAJobThatAlsoWentOnInAnotherHallIsBilledWhereItRan(t *testing.T) {
 	clustertest.Virtual(t, func(t *testing.T) {
 		s := newSite(t)

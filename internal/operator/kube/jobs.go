@@ -153,7 +153,7 @@ func (js *jobs) update(p pod, at sighting) {
 	switch {
 	case !seen && p.started && p.job != "":
 		from := at.dateOf(p.start)
-		if !p.resized.IsZero() && js.addUnsure(p.use, from, at.dateOf(p.resized), mayBeOther) {
+		if !p.resized.IsZero() && p.gpus == 0 && js.addUnsure(p.use, from, at.dateOf(p.resized), mayBeOther) {
 			from = at.dateOf(p.resized)
 		}
 		s = js.open(p, from)

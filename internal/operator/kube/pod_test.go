@@ -184,9 +184,14 @@ func TestPodsThatRanBeforeAPeriodAreDatedFromItsStart(t *testing.T) {
 func TestAPodsShareBeforeAnUnseenResizeIsUnsure(t *testing.T) {
 	began := time.Now().Add(-time.Minute).Truncate(time.Second)
 	stamp := func(after time.Duration) string { return `"` + began.Add(after).Format(time.RFC3339) + `"` }
-	js, p := newJobs(nil), readPod(podFrom(t, `"status": {"startTime": `+stamp(0)+`}, "metadata": {"managedFields": [{"subresource": "resize", "time": `+stamp(40*time.Second)+`}]}`))
+	js, p := newJobs(nil), readPod(podFrom(t, `"status": {"startTime": `+stamp(0)+`}, "metadata": {"managedFields": [{"subresource": "resize", "fieldsV1": {"f:cpu": {}}, "time": `+stamp(40*time.Second)+`}]}`))
 	js.replace([]pod{p}, time.Now())
-	runs := js.runs(p.job, api.Period{From: began.Add(10 * time.Second), Until: time.Now()}, true)
+	period := api.Period{From: began.Add(10 * time.Second), Until: time.Now()}
+	if runs := js.runs(p.job, period, true); len(runs) != 1 || runs[0].Unsure != "" {
+		t.Errorf("alone on its node, its runs are %+v", runs)
+	}
+	js.open(readPod(runningPod("b", "y", "n1", 0)), began)
+	runs := js.runs(p.job, period, true)
 	if len(runs) != 2 || runs[0].Unsure != "n1" || runs[1].Unsure != "" || runs[1].Started.Unix() != began.Unix()+40 {
 		t.Errorf("the runs are %+v", runs)
 	}

@@ -2,6 +2,7 @@ package kube
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	corev1 "k8s.io/api/core/v1"
@@ -72,10 +73,10 @@ func stoppedAt(p *corev1.Pod) (stopped time.Time) {
 	return stopped
 }
 
-// resizedAt returns when a pod's requests were last changed in place, or zero.
+// resizedAt returns when a pod's CPUs were last changed in place, or zero.
 func resizedAt(p *corev1.Pod) (at time.Time) {
 	for _, change := range p.ManagedFields {
-		if change.Subresource == "resize" && change.Time != nil {
+		if change.Subresource == "resize" && change.Time != nil && strings.Contains(change.FieldsV1.GetRawString(), `"f:cpu"`) {
 			at = later(at, change.Time.Time)
 		}
 	}

@@ -78,7 +78,7 @@ func (js *jobs) addStep(runs []api.DatedRun, having map[*stint]bool, edges []edg
 	var notice api.JobNotice
 	var unsure string
 	if withUnsure {
-		unsure = unsureNodes(having)
+		unsure = js.unsureNodes(having)
 	}
 	if len(having) > 0 {
 		notice, _ = js.describe(having)

@@ -33,10 +33,18 @@ func (js *jobs) addUnsure(held use, from, until time.Time, why doubt) (added boo
 	return true
 }
 
-func unsureNodes(having map[*stint]bool) string {
+// matters reports whether what is not known of a stint could change a bill. A pod's requests do so only beside another job's pod.
+func (js *jobs) matters(s *stint) bool {
+	shares := func(other *stint) bool {
+		return other.node == s.node && other.job != s.job && other.from.Before(s.until) && (other.until.IsZero() || other.until.After(s.from))
+	}
+	return s.doubt == mayBeGone || s.doubt == mayBeOther && (slices.ContainsFunc(js.byNode[s.node], shares) || slices.ContainsFunc(js.past, shares))
+}
+
+func (js *jobs) unsureNodes(having map[*stint]bool) string {
 	var nodes []string
 	for s := range having {
-		if s.doubt != 0 {
+		if js.matters(s) {
 			nodes = append(nodes, s.node)
 		}
 	}
@@ -45,6 +53,7 @@ func unsureNodes(having map[*stint]bool) string {
 }
 
 // doubtVanished is for an outage before this process began. The roots' jobs then show the nodes on which pods have vanished.
+// A job that has vanished whole is left to the list, which ends it with no date. After a restore, the roots may have its true end.
 func (t *teller) doubtVanished(ctx context.Context, outage api.Period) error {
 	known, err := t.roots.Jobs(ctx)
 	if err != nil {
@@ -53,7 +62,7 @@ func (t *teller) doubtVanished(ctx context.Context, outage api.Period) error {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, theirs := range known.Jobs {
-		if !isJobID(theirs.ID) || theirs.Started.After(outage.Until) {
+		if t.byID[theirs.ID] == nil || theirs.Started.After(outage.Until) {
 			continue
 		}
 		namespace, _, _ := strings.Cut(theirs.ID, "/")
@@ -69,13 +78,11 @@ func (t *teller) doubtVanished(ctx context.Context, outage api.Period) error {
 	return nil
 }
 
-// nodesAt returns those that a job had at a bookmark, or that its last notices may have told of. The job may be nil.
+// nodesAt returns those that a job had at a bookmark, or that its last notices may have told of.
 func (j *job) nodesAt(told time.Time) map[string]bool {
 	nodes := map[string]bool{}
-	if j != nil {
-		for _, e := range j.edgesWithin(api.Period{From: told, Until: told.Add(2 * dateEvery)}) {
-			nodes[e.node] = true
-		}
+	for _, e := range j.edgesWithin(api.Period{From: told, Until: told.Add(2 * dateEvery)}) {
+		nodes[e.node] = true
 	}
 	return nodes
 }
