@@ -12,5 +12,6 @@
 
 - Any summary with the new roster was taken to confirm the reserve. But a manager counts only as much of one as its offer has room for, so seeds 100000000059 and 100000000221 lent some. The summary must also know of an offer that has room.
 - A lowering scaled all offers alike, reserves included. The leader's next pass mends that, but in seed 100000000424 the leader died first.
+- Only the manager's sharing cut other nodes for a reserve. In seed 100000001271 a node kept such watts past a lowering's time, so the lease kernel now cuts them too.
 
 **What is left.** Where a limit has no room for the reserves, tests still get their watts, and the limit is not called enforced. The check leaves out seeds in which nodes have holds, since a node that hangs cannot make room.

@@ -139,11 +139,12 @@ func (t *Tenure) KeepRoster(version uint64) {
 // raised or granted, since that might raise or prolong watts in a circuit that has just been added.
 func (t *Tenure) Wired() bool { return t.roster != 0 && t.roster >= t.wiredAt }
 
-// Fit lowers the nodes' offers in proportion under each limit that they pass, and reports whether there was one.
+// Fit lowers the nodes' offers in proportion under each limit that they pass, with a quarantine's reserve or without, and reports whether there was one.
 func (t *Tenure) Fit() (lowered bool) {
 	for _, l := range t.limits {
 		lowered = lowered || l.OverOffered()
 		l.ledger.Fit()
+		lowered = l.ledger.FitBesideAside(l.takeover.reserve) || lowered
 	}
 	lease.Assert(!lowered || !slices.ContainsFunc(t.limits, (*Limit).OverOffered), "offers fit once they have been fitted")
 	return lowered

@@ -41,6 +41,7 @@ type meter struct {
 	covers     uint64       // as in device.Reading
 	untested   bool         // as in device.Reading
 	parts      device.Parts // likewise
+	slack      bool         // likewise
 	unlimited  bool         // as in device.Reading
 	ungoverned bool         // as in device.Reading
 	retiring   bool         // as in device.Reading
@@ -95,7 +96,7 @@ func (m *meter) read(now clock.Time, landed *device.Setting, ceiling power.Watts
 	if r.At == m.sampled {
 		return
 	}
-	m.tied, m.throttled, m.untested, m.parts, m.retiring = r.Tied, r.Throttled, r.Untested, r.Parts, r.Retiring
+	m.tied, m.throttled, m.untested, m.parts, m.slack, m.retiring = r.Tied, r.Throttled, r.Untested, r.Parts, r.Slack, r.Retiring
 	m.draw, m.counted = min(max(r.Draw, 0), power.Max), min(max(r.Counted, 0), power.Max)
 	m.withheld, m.rest, m.incomplete = min(max(r.Withheld, 0), power.Max), min(max(r.Rest, 0), power.Max), r.Incomplete
 	m.guessed, m.covers, m.unlimited, m.ungoverned = min(max(r.Guessed, 0), m.draw), r.Covers, r.Unlimited, r.Ungoverned
@@ -179,8 +180,10 @@ func (m *meter) test(at clock.Time, reach time.Duration) {
 	case m.sheet.Mode == datasheet.Watch || m.unlimited || !m.mayClear(): // a watched node's readings only pretend to follow
 		c.trial.whole.Interrupt()
 		parts = device.Parts{}
-	case m.covers == 0:
-		parts = c.trial.measure(rating, at, m.draw, m.throttled && m.sheet.Flag)
+	case parts.Limited == 0:
+		if parts = c.trial.measure(rating, at, m.draw-m.guessed+m.tied, m.throttled && m.sheet.Flag); m.slack {
+			parts.Limited |= 0b10 // stands for those that are idle
+		}
 	}
 	if landed := m.settings.latest; landed.watts != c.trial.asked || at < landed.at { // the parts tell of an earlier setting
 		parts = device.Parts{}

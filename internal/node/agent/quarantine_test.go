@@ -5,9 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"wattlease/internal/base/clock"
 	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
 	"wattlease/internal/node/device"
+	"wattlease/internal/node/proof"
 	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/wire"
 )
@@ -148,5 +150,30 @@ func TestAnAgentHasItsQuarantineKeptForTheNext(t *testing.T) {
 	b.drawFor(2*probation, 1200)
 	if b.testFor(5*time.Second, b.obey); !slices.Equal(kept, []bool{true, false}) {
 		t.Errorf("it has told %v", kept)
+	}
+}
+
+func TestANodeIsTestedAsAWholeIfItsGuardTellsOfNoParts(t *testing.T) {
+	for _, slack := range []bool{false, true} {
+		b := newBench()
+		b.reading.Covers, b.reading.Slack = 0b111, slack
+		if b.testFor(5*time.Second, b.obey); !b.last().Passed || b.last().Partly != slack {
+			t.Errorf("with a part idle: %v, it reports %+v", slack, b.last())
+		}
+	}
+}
+
+func TestATestWaitsForAPartThatHasLeftItsLimitForAMoment(t *testing.T) {
+	var test trial
+	rating := proof.Rating{Span: 1900, Reach: 3 * time.Second}
+	test.setting(0, &wire.Grant{Floor: 1200, Headroom: 237})
+	for second, held := range []uint64{0b000, 0b011, 0b001, 0b001, 0b001, 0b011, 0b011} {
+		test.observe(rating, clock.Time(0).Add(time.Duration(second)*time.Second), device.Parts{Limited: 0b111, Held: held})
+		if test.lowers && held != 0b011 {
+			t.Fatalf("after %d s it steps down without that part", second)
+		}
+	}
+	if !test.lowers {
+		t.Error("it never steps down")
 	}
 }

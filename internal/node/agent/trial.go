@@ -27,6 +27,8 @@ type trial struct {
 	tried   clock.Time // when it last did
 
 	whole      proof.Proof // of a device that has no parts
+	held       uint64      // the parts that were at their limits in the last reading
+	disturbed  clock.Time  // when one last left its limit
 	rose, fell uint64      // the parts that have followed a step, as in device.Parts
 }
 
@@ -44,7 +46,7 @@ func (t *trial) setting(now clock.Time, g *wire.Grant) power.Watts {
 	return setting
 }
 
-// measure returns where a device with no parts stands, as if it were its only part.
+// measure returns where a device that tells of no parts stands, as if it were its only part.
 func (t *trial) measure(r proof.Rating, at clock.Time, draw power.Watts, throttled bool) (parts device.Parts) {
 	t.whole.Observe(r, proof.Sample{At: at, Draw: draw, Throttled: throttled, Limit: t.asked, Setting: t.asked})
 	t.whole.Tell(&parts, 0)
@@ -53,9 +55,16 @@ func (t *trial) measure(r proof.Rating, at clock.Time, draw power.Watts, throttl
 
 // observe takes in a reading, and chooses the next setting. It waits for every part, unless some are too late to be following.
 func (t *trial) observe(r proof.Rating, at clock.Time, parts device.Parts) (stepIsOver bool) {
-	t.rose, t.fell = t.rose|parts.Rose, t.fell|parts.Fell
+	if t.tries > 0 { // A manager's step may come just as a job starts or ends.
+		t.rose, t.fell = t.rose|parts.Rose&t.fell, t.fell|parts.Fell
+	}
 	allHeld := parts.Held != 0 && parts.Held == parts.Limited
-	if !allHeld && at.Sub(t.askedAt) <= r.Reach+proof.Dwell {
+	if t.held&^parts.Held != 0 { // A guard may share the setting out anew, and the parts then need their time again.
+		t.disturbed = at
+	}
+	t.held = parts.Held
+	wait := r.Reach + proof.Dwell
+	if !allHeld && at.Sub(max(t.askedAt, t.disturbed)) <= wait && at.Sub(t.askedAt) <= 3*wait {
 		return false
 	}
 	rested := t.tries == 0 || at.Sub(t.tried) >= min(r.Reach<<min(t.tries-1, 16), longestRest)

@@ -1,7 +1,7 @@
-// Package proof has the one rule by which a device shows that it obeys: its draw follows its limit, once down and once up.
+// Package proof has the one rule by which a device shows that it obeys: its draw follows its limit, down and then up.
 //
 // A draw that is near the limit proves nothing, since a load may pass through any level or stay there.
-// Neither does one step, which a load that warms up or winds down can take by itself.
+// Neither does one step, which a load can take by itself, nor a rise and then a fall, which any short job makes.
 package proof
 
 import (
@@ -114,14 +114,14 @@ func (p *Proof) Observe(r Rating, s Sample) {
 		return
 	}
 	if p.held, p.holds = whole, true; stepped {
-		p.step, p.rose, p.fell = step, p.rose || step > 0, p.fell || step < 0
+		p.step, p.rose, p.fell = step, p.rose || step > 0 && p.fell, p.fell || step < 0
 	}
 }
 
 // Interrupt takes the place of a sample that is missing. Steps that have been followed still count.
 func (p *Proof) Interrupt() { *p = Proof{rose: p.rose, fell: p.fell} }
 
-// Complete reports whether the draw has followed a step down and a step up.
+// Complete reports whether the draw has followed a step down, and later a step up.
 func (p *Proof) Complete() bool { return p.rose && p.fell }
 
 // Tell adds where the part with that number stands to a reading's parts.

@@ -21,6 +21,7 @@ func TestOnlyADrawThatFollowsBothWaysCompletesAProof(t *testing.T) {
 		"its load stays between the limits": {[]stretch{{1440, 1440, 1320}, {1200, 1200, 1320}, {1440, 1440, 1320}}, false},
 		"its load only falls":               {[]stretch{{1680, 1680, 1680}, {1440, 1440, 1440}, {1200, 1200, 1200}}, false},
 		"its load only rises":               {[]stretch{{1200, 1200, 1200}, {1440, 1440, 1440}, {1680, 1680, 1680}}, false},
+		"its load starts and ends":          {[]stretch{{1200, 1200, 1200}, {1440, 1440, 1440}, {1200, 1200, 1200}}, false},
 		"its load comes back too late":      {[]stretch{{1440, 1440, 1440}, {1200, 1200, 1200}, {1440, 1440, 1200}, {1440, 1440, 1440}}, false},
 		"its limit follows its load":        {[]stretch{{3000, 1440, 1440}, {3000, 1200, 1200}, {3000, 1440, 1440}}, false},
 	} {

@@ -158,3 +158,16 @@ func TestARaiseTakesTheLeastRoomOfItsLimits(t *testing.T) {
 		t.Fatalf("the rack still counts %v", rack.Held())
 	}
 }
+
+func TestOffersAreFittedBesideWhatIsSetAside(t *testing.T) {
+	var l Ledger
+	l.SetLimit(3000)
+	distrusted, sound, unclaimed := l.Open(), l.Open(), l.Open()
+	distrusted.Raise(200)
+	sound.Raise(2000)
+	unclaimed.Raise(800)
+	distrusted.SetAside(1900)
+	if !l.FitBesideAside(unclaimed) || distrusted.Offer() != 200 || sound.Offer() != 1100 || unclaimed.Offer() != 800 || l.FitBesideAside(unclaimed) {
+		t.Errorf("the offers are %v, %v and %v", distrusted.Offer(), sound.Offer(), unclaimed.Offer())
+	}
+}

@@ -53,3 +53,25 @@ func (l *Ledger) FitAround(stuck Stuck, limit power.Watts) (lowered bool) {
 	}
 	return true
 }
+
+// FitBesideAside lowers in proportion the offers of the children that have nothing set aside, so that they leave room for what the others
+// have. One account is left out, since it may stand for those same watts. It reports whether it has lowered any offer.
+func (l *Ledger) FitBesideAside(except *Account) (lowered bool) {
+	if l.aside == 0 {
+		return false
+	}
+	gives := func(a *Account) bool { return a.aside == 0 && a != except }
+	var offered power.Watts
+	for _, a := range l.accounts {
+		if gives(a) {
+			offered += a.offer
+		}
+	}
+	room := max(l.limit-l.aside, 0)
+	for _, a := range l.accounts {
+		if offered > room && gives(a) {
+			a.Lower(Scale(a.offer, room, offered))
+		}
+	}
+	return offered > room
+}

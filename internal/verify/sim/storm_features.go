@@ -78,7 +78,7 @@ func (s *storm) isOnTrial(n *node) bool {
 	if n.unpowered || n.agent == nil || !n.agent.OnTrial() {
 		return false
 	}
-	untested := func(stray state.Stray) bool { return stray.Untested() > 0 }
+	untested := func(stray state.Stray) bool { return stray.Untested() > 0 || stray.OnTrial && stray.Overdraw != 0 } // its probation comes first
 	_, served := n.reserve(s.log.state)
 	return served != nil || slices.ContainsFunc(s.log.state.StraysOf(n.name), untested)
 }
