@@ -5,7 +5,6 @@ import (
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
-	"wattlease/internal/protocol/ledger"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/offers"
 	"wattlease/internal/root/state"
@@ -107,19 +106,24 @@ func (l *leader) dueCredits(now clock.Time, size func(wire.Loads) power.Watts, w
 		claims = append(claims, c)
 	}
 	taken := l.books.Cap().Stuck.Sum()
-	meet := func(part func(*creditClaim) *power.Watts, room power.Watts) {
+	meet := func(part func(*creditClaim) power.Watts, room power.Watts) {
 		left := max(room-taken, 0)
+		var sum power.Watts
 		for _, c := range claims {
-			taken += *part(c)
+			sum += part(c)
 		}
-		ledger.ScaleAll(claims, part, left)
 		for _, c := range claims {
-			due[c.hall] = min(due[c.hall]+*part(c), c.size)
+			share := part(c)
+			if sum > left {
+				share = power.Watts(float64(share) * float64(left) / float64(sum))
+			}
+			due[c.hall] = min(due[c.hall]+share, c.size)
 		}
+		taken += sum
 	}
-	meet(func(c *creditClaim) *power.Watts { return &c.kept }, power.Max)
-	meet(func(c *creditClaim) *power.Watts { return &c.needed }, s.RoomForHallsLoads(state.Now))
-	meet(func(c *creditClaim) *power.Watts { return &c.rest }, s.RoomForHallsLoads(when))
+	meet(func(c *creditClaim) power.Watts { return c.kept }, power.Max)
+	meet(func(c *creditClaim) power.Watts { return c.needed }, s.RoomForHallsLoads(state.Now))
+	meet(func(c *creditClaim) power.Watts { return c.rest }, s.RoomForHallsLoads(when))
 	return due
 }
 

@@ -328,7 +328,7 @@ func TestAHallRefusesNoJobsMinimumBecauseItsSiteIsBeingRestored(t *testing.T) {
 
 func TestASiteLendsNoRoomThatAHallsSilentNodesKeepItFromPaying(t *testing.T) {
 	s := newSiteScript(t, "ideal", datasheet.KeepSetting)
-	s.save(state.Request{Kind: state.SetLoad, Name: "pumps", Terms: state.LoadTerms{TTL: new(int64(600)), Fallback: new(power.Watts(siteCap - 2*hallBase))}})
+	s.save(state.Request{Kind: state.SetLoad, Name: "pumps", Terms: state.LoadTerms{TTL: new(int64(600)), Fallback: new(siteCap - 2*hallBase)}})
 	for _, n := range s.east.world.nodes[:4] {
 		s.lasting(time.Minute, n.self().pause())
 	}
@@ -339,7 +339,7 @@ func TestASiteLendsNoRoomThatAHallsSilentNodesKeepItFromPaying(t *testing.T) {
 
 func TestASiteIsNotInForceWhileAHallCanNeitherPayNorBorrowForItsLoad(t *testing.T) {
 	s := newSiteScript(t, "ideal", datasheet.KeepSetting)
-	s.save(state.Request{Kind: state.SetLoad, Name: "pumps", Terms: state.LoadTerms{TTL: new(int64(600)), Fallback: new(power.Watts(siteCap - 2*hallBase))}})
+	s.save(state.Request{Kind: state.SetLoad, Name: "pumps", Terms: state.LoadTerms{TTL: new(int64(600)), Fallback: new(siteCap - 2*hallBase)}})
 	for _, n := range slices.Concat(s.east.world.nodes[:4], s.west.world.nodes[:4]) {
 		s.lasting(time.Minute, n.self().pause())
 	}
