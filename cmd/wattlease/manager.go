@@ -35,7 +35,7 @@ func (c *managerCommand) Run(ctx context.Context) error {
 		return err
 	}
 	directory := config.Directory()
-	m := managerd.Config{ID: c.ID, Addr: addr, Directory: directory, Monitor: c.Monitor, Cores: runtime.NumCPU(), UseCores: runtime.GOMAXPROCS, Log: newLog()}
+	m := managerd.Config{ID: c.ID, Addr: addr, Directory: directory, Monitor: c.Monitor, Retires: true, Cores: runtime.NumCPU(), UseCores: runtime.GOMAXPROCS, Log: newLog()}
 	if m.Secret, err = config.ManagerSecret(); err != nil {
 		return err
 	}

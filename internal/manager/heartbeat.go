@@ -23,14 +23,15 @@ const lengthTest = 2 * time.Second
 
 // contact is what a manager knows of the roots.
 type contact struct {
-	root       netip.AddrPort // the leader
-	welcome    wire.Welcome   // its newest
-	welcomed   clock.Time
-	nextHello  clock.Time
-	testsUntil clock.Time // every other heartbeat is long until then, so a link that drops long datagrams shows as lossy
-	beats      uint64     // counts the heartbeats
-	leaderOnly uint64     // the last that went to no other root
-	links      []link     // as Config.Roots
+	root        netip.AddrPort // the leader
+	welcome     wire.Welcome   // its newest
+	welcomed    clock.Time
+	nextHello   clock.Time
+	testsUntil  clock.Time // every other heartbeat is long until then, so a link that drops long datagrams shows as lossy
+	beats       uint64     // counts the heartbeats
+	retiresFrom uint64     // the first that said so; 0 unless it retires
+	leaderOnly  uint64     // the last that went to no other root
+	links       []link     // as Config.Roots
 }
 
 // hello sends a heartbeat to the leader. If the leader is silent, or so slow that another root
@@ -65,7 +66,7 @@ func (m *Manager) hello(now clock.Time) {
 		m.out.Send(root, &wire.Hello{
 			Session: m.config.Session, Leader: followed, Stamp: m.welcome.Stamp, Saved: m.welcome.Saved, Millis: m.leaderTime.earliest(now),
 			Beat: wire.Beat{Root: uint8(i), Number: m.beats, Long: now < m.testsUntil && m.beats%2 == 0},
-			Lag:  m.links[i].lag(now, 0), Pace: m.pacer.pace(),
+			Lag:  m.links[i].lag(now, 0), Pace: m.pacer.pace(), Retires: m.retiresFrom != 0,
 			Favoured: lags[i] < unanswered && !lease.ClearlySlower(lags[i], slices.Min(lags)+leadersWork), Rules: wire.NewestRules,
 		})
 	}

@@ -220,7 +220,7 @@ func (l *leader) welcome(now clock.Time, from netip.AddrPort, m *wire.Hello, bil
 	wall, _ := l.root.Now() // zero if it is unknown
 	l.root.out.Send(from, &wire.Welcome{
 		Session: m.Session, Leader: l.fence, Stamp: now, Beat: m.Beat, Saved: wire.Commit(l.root.log.Committed()), Wall: uint64(wall.Until),
-		Millis: bills.Now, Alert: l.placer.Alert(), TestLength: l.placer.Managers.AnyOverdue(), Misdated: l.misdated,
+		Millis: bills.Now, Alert: l.placer.Alert(), Relieves: l.placer.Relieves(m), TestLength: l.placer.Managers.AnyOverdue(), Misdated: l.misdated,
 	})
 }
 

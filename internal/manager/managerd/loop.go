@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"net/netip"
+	"time"
 
 	"wattlease/internal/base/cache"
 	"wattlease/internal/base/clock"
@@ -22,6 +23,7 @@ type loop struct {
 	manager *manager.Manager
 
 	ctx      context.Context // of its run
+	stop     func()          // ends a run that outlasts ctx to retire; nil for any other
 	nextLook clock.Time
 	status   status // at the last look
 	reported status // the same, under the process's lock
@@ -63,7 +65,17 @@ func (p *process) listen(addr netip.AddrPort, number uint8) (_ *loop, err error)
 func (l *loop) run(ctx context.Context) error {
 	defer l.Close()
 	l.ctx = ctx
-	return l.Run(ctx, l)
+	if !l.process.config.Retires {
+		return l.Run(ctx, l)
+	}
+	serving, stop := context.WithCancel(context.WithoutCancel(ctx))
+	defer stop()
+	l.stop = stop
+	defer context.AfterFunc(ctx, func() {
+		time.AfterFunc(manager.LongestRetiring, stop)
+		l.Wake()
+	})()
+	return l.Run(serving, l)
 }
 
 // Send adds to each heartbeat what only this shell knows.
@@ -80,6 +92,11 @@ func (l *loop) Receive(now clock.Time, from netip.AddrPort, m wire.Message) {
 }
 
 func (l *loop) Step(now clock.Time) clock.Time {
+	if l.stop != nil && l.ctx.Err() != nil {
+		if l.manager.Retire(now); l.manager.Retired(now) {
+			l.stop()
+		}
+	}
 	step := l.manager.Step
 	if l.Behind() {
 		step = l.manager.StepBehind

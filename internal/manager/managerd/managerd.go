@@ -44,6 +44,8 @@ type Config struct {
 	Directory datagram.Directory // if set, it takes the place of Roots, and follows their changes
 	Memory    lease.Memory
 
+	Retires bool // when ctx ends, it first waits for other managers to take its enclaves
+
 	Cores    int           // that it may use; 0 for one
 	UseCores func(int) int // runtime.GOMAXPROCS, in a process that is only a manager. Idle threads would add wake-ups
 

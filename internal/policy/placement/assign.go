@@ -97,6 +97,11 @@ func (p *Placer) review(now clock.Time, e *Enclave, from *manager) *manager {
 	if from == nil {
 		return nil
 	}
+	if from.hello.Retires {
+		if others := ms.candidates(from); len(others) > 0 {
+			return others[0]
+		}
+	}
 	if to := ms.idlerForUnheard(e, from); to != nil {
 		return to
 	}
@@ -118,7 +123,7 @@ func (ms *Managers) idlerForUnheard(e *Enclave, from *manager) (idlest *manager)
 		return nil
 	}
 	for _, m := range ms.list {
-		if m.up && !m.unwell && e.evens(from, m) && (idlest == nil || byLoad(m, idlest) < 0) {
+		if m.up && !m.unwell && !m.hello.Retires && e.evens(from, m) && (idlest == nil || byLoad(m, idlest) < 0) {
 			idlest = m
 		}
 	}

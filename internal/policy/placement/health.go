@@ -125,7 +125,7 @@ func (ms *Managers) risk(m *manager) int {
 // One that is halfway to being suspected is left out, as it may have died at the same time.
 func (ms *Managers) candidates(from *manager) (others []*manager) {
 	for _, m := range ms.list {
-		if m.up && m != from && ms.Since(m.heard) < ms.suspicion()/2 {
+		if m.up && m != from && !m.hello.Retires && ms.Since(m.heard) < ms.suspicion()/2 {
 			others = append(others, m)
 		}
 	}

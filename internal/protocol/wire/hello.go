@@ -35,6 +35,7 @@ type Hello struct {
 	Lag      time.Duration // the round trip to this root, and more if heartbeats are lost
 	Pace     time.Duration // as in Grant
 	Favoured bool          // this root answers, and no other is clearly quicker
+	Retires  bool          // it has been asked to stop, and waits for others to take its enclaves
 
 	Saved Commit // from the newest Welcome, so that roots which were rolled back learn of it
 
@@ -63,7 +64,7 @@ func (m *Hello) fields(c *codec) {
 	m.Beat.fields(c)
 	number(c, &m.Lag)
 	number(c, &m.Pace)
-	c.flags(&m.Favoured)
+	c.flags(&m.Favoured, &m.Retires)
 	m.Saved.fields(c)
 	c.name(&m.Version)
 	number(c, &m.Rules)
@@ -108,6 +109,7 @@ type Welcome struct {
 	Beat          // the Hello's
 	Follower bool // it does not lead, and answers only so that the way to it can be measured
 	Alert    bool // leases are running out for lack of a manager, so one that is short of CPU should put off its sharing
+	Relieves bool // the Hello said Retires, and successors are coming
 
 	Saved Commit // the latest, from a leader
 	Wall  uint64 // the time by a leader's roots, in the seconds that epochs count; 0 if it is unknown
@@ -137,7 +139,7 @@ func (m *Welcome) fields(c *codec) {
 	c.fence(&m.Leader)
 	number(c, &m.Stamp)
 	m.Beat.fields(c)
-	c.flags(&m.Follower, &m.Alert)
+	c.flags(&m.Follower, &m.Alert, &m.Relieves)
 	m.Saved.fields(c)
 	number(c, &m.Wall)
 	number(c, &m.Millis)

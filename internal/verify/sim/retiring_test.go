@@ -1,0 +1,48 @@
+package sim
+
+import (
+	"testing"
+	"time"
+)
+
+// retire stops a manager as its daemon does, and returns how long that took.
+func (s *script) retire(p *process) (seconds float64) {
+	s.t.Helper()
+	began := s.seconds()
+	for _, m := range s.managers {
+		if m.self() == p {
+			m.manager.Retire(m.now())
+			s.until("it has retired", func() bool { return m.manager.Retired(m.now()) })
+		}
+	}
+	p.down()
+	return s.seconds() - began
+}
+
+func TestAManagerThatIsStoppedCostsNoLeaseOnSlowStorage(t *testing.T) {
+	s := newScript(t, 3, 4000)
+	for _, r := range s.roots {
+		r.syncTime = 3 * time.Second
+	}
+	s.demandNoDip(4, func() {
+		if took := s.retire(s.managerFor(s.node(1))); took < 1 {
+			t.Errorf("it ended after %.2f s, before its successor can have been saved", took)
+		}
+	})
+}
+
+func TestAManagerThatIsStoppedWaitsForNoSuccessorInVain(t *testing.T) {
+	for name, others := range map[string]func(*script) []*process{
+		"the last manager": func(s *script) []*process { return processesOf(s.managers[1:]) },
+		"no leader":        func(s *script) []*process { return processesOf(s.roots) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScript(t, 3, 4000)
+			s.killAll(others(s))
+			s.wait(time.Second)
+			if took := s.retire(s.managers[0].self()); took > 0.2 {
+				t.Errorf("it waited for %.2f s", took)
+			}
+		})
+	}
+}
