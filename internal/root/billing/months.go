@@ -18,12 +18,12 @@ func LastMonthsEnd(date int64) int64 {
 // IsMonthsEnd reports whether a run that begins at a date may have been cut from the one before for that reason.
 func IsMonthsEnd(date int64) bool { return date == LastMonthsEnd(date+1) }
 
-// monthsEndsIn returns the book's times at which a month ends within a period, by the present clocks.
-func (b *Book) monthsEndsIn(p Period) (times []int64) {
-	for date := LastMonthsEnd(b.DateOf(p.Until)); date > b.DateOf(p.From); date = LastMonthsEnd(date) {
-		times = append(times, date-b.Stepped)
+// lastMonthsEndIn returns the book's time at which the last month ends within a period, by the present clocks, if any does.
+func (b *Book) lastMonthsEndIn(p Period) []int64 {
+	if date := LastMonthsEnd(b.DateOf(p.Until)); date > b.DateOf(p.From) {
+		return []int64{date - b.Stepped}
 	}
-	return times
+	return nil
 }
 
 // timeIn returns the book's time at a date, by the clocks that dated the run's end if it has one.
@@ -54,14 +54,16 @@ func (b *Book) MayCut(r *Run, date int64) bool {
 		(next == nil || next.Length() == 0 && !next.EndGuessed)
 }
 
-// cutEnded cuts each ended run that the entry has changed, at every month's end that it spans.
+// cutEnded cuts each ended run that the entry has changed, if it spans the last month's end. It cuts at no earlier one: after
+// a clock that was years off, a record for each of those months would push the true days out of the archive.
 func (b *Book) cutEnded() {
 	if !b.Format7 {
 		return
 	}
+	date := LastMonthsEnd(b.DateOf(b.Now))
 	for _, r := range slices.Clone(b.changed) {
-		for r.Stale != 0 && b.MayCut(r, LastMonthsEnd(r.Ended)) {
-			b.GoOn(r, LastMonthsEnd(r.Ended))
+		if r.Stale != 0 && r.Ended > date && b.MayCut(r, date) {
+			b.GoOn(r, date)
 		}
 	}
 }

@@ -72,3 +72,12 @@ func TestARunThatARecoveryLeftInDoubtIsCutWhereItsWitnessesHadIt(t *testing.T) {
 	w.wantBill(job, 30_000, 20_000, 0)
 	w.wantBill(Key{"7", month}, 15_000, 10_000, 12_000)
 }
+
+func TestYearsWithNoRootGiveARunOnlyTwoRecords(t *testing.T) {
+	w := newWorld(t)
+	job := w.start("7", 1, 1)
+	w.clock.Now += 13 * 365 * 24 * 3_600_000
+	if w.end(job, 0, Noticed); w.book.CountRuns("7") != 2 {
+		t.Errorf("it has %d runs", w.book.CountRuns("7"))
+	}
+}
