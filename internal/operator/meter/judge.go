@@ -3,6 +3,7 @@ package meter
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"wattlease/internal/base/clock"
@@ -23,6 +24,9 @@ func (m *Meter) Judge(now clock.Time, values []Value) (nodes *power.Watts, _ err
 	if m.isUnderNodes(b) {
 		return nil, m.complaint
 	}
+	if m.IncludesNodes && b.watts/(1-m.Error) < m.atLeast(b.watts-b.likely) && m.cluster.hadSilence(m.possible(b.reading).widened(m.misdating()+misdated)) {
+		return nil, m.explain(showing{b.watts, b.watts - b.likely}) // their silence passes for a swing, and a check has no later reading
+	}
 	if m.IncludesNodes {
 		nodes = new(power.Watts(b.watts - b.likely))
 	}
@@ -30,6 +34,11 @@ func (m *Meter) Judge(now clock.Time, values []Value) (nodes *power.Watts, _ err
 		err = fmt.Errorf("the other loads come to %v, which is above other_most, %v; check the scale, and includes_nodes", power.Watts(b.likely).Round(), m.OtherMost)
 	}
 	return nodes, err
+}
+
+// hadSilence reports whether some nodes did not tell of a second in a span.
+func (c *Cluster) hadSilence(s span) bool {
+	return slices.ContainsFunc(c.touching(s), func(d second) bool { return d.most > d.least })
 }
 
 // Covers reports whether the roots have told of all the time that bears on the readings which came until then.

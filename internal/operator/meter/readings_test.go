@@ -10,6 +10,7 @@ import (
 	"wattlease/internal/base/power"
 	"wattlease/internal/operator/meter"
 	"wattlease/internal/verify/feed"
+	"wattlease/internal/verify/scenario"
 )
 
 // chillers returns what other loads draw that climb as fast as they may.
@@ -118,6 +119,9 @@ func TestAMeterThatLosesAnInputIsDoubtedUntilItIsMended(t *testing.T) {
 				b.run(time.Minute + time.Duration(after)*250*time.Millisecond)
 				b.meter.Gain = gain
 				b.expect(20*time.Second, 29*kW, most)
+				for step := range power.Watts(20) { // which is no repair
+					b.sheet.Other = append(b.sheet.Other, scenario.Step{At: time.Duration(5+step) * meter.RiseWithin, Power: (31 + step) * kW})
+				}
 				b.demand = func(at time.Duration) power.Watts { return limit / power.Watts(1+4*(at/time.Minute%2)) }
 				b.expect(10*time.Minute, most, most)
 				if doubt := fmt.Sprint(b.readers[0].Doubt(b.now)); !strings.Contains(doubt, "while the nodes behind it dr") {
@@ -125,9 +129,36 @@ func TestAMeterThatLosesAnInputIsDoubtedUntilItIsMended(t *testing.T) {
 				}
 				b.meter.Gain, b.demand = 1, func(time.Duration) power.Watts { return limit }
 				b.expect(2*time.Minute, 30*kW, most)
-				b.expect(time.Minute, 30*kW, usual)
+				b.expect(time.Minute, 50*kW, usual+15*kW)
 			})
 		}
+	}
+}
+
+// At the fallback, such a meter reads as a wrong one would beside other loads of other_most.
+func TestAMeterThatWasALittleLowIsBelievedAgain(t *testing.T) {
+	for _, lasts := range []time.Duration{6 * time.Second, 20 * time.Minute} {
+		b := newBuilding(t, func(terms *meter.Terms) { terms.OtherMost, terms.OtherRise = 100*kW, 2*kW })
+		b.sheet.Other[0].Power = 5 * kW
+		b.run(time.Minute)
+		b.meter.Gain = 0.92
+		b.run(lasts)
+		b.meter.Gain = 1
+		b.run(2 * time.Minute)
+		b.expect(time.Minute, 5*kW, 20*kW)
+	}
+}
+
+func TestACheckIsNotFooledByASecondOfSilence(t *testing.T) {
+	b := newBuilding(t)
+	b.demand = func(time.Duration) power.Watts { return 200 * kW }
+	b.run(time.Minute)
+	b.silent = 200 * kW
+	b.run(time.Second)
+	b.silent = 0
+	b.run(2 * time.Second)
+	if _, err := b.readers[0].Judge(b.now, []meter.Value{{Watts: 20e3}}); err == nil {
+		t.Error("a tenth of the nodes' draw passes")
 	}
 }
 

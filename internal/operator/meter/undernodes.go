@@ -2,9 +2,11 @@ package meter
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
+	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
 )
 
@@ -18,9 +20,13 @@ const mendedAfter = 10 * time.Second
 type showing struct{ meter, nodes float64 }
 
 type suspicions struct {
-	suspect *showing  // the last reading, if it was under the nodes by more than their swing explains
-	caught  *showing  // the worse of two such in a row, until the meter is mended
-	excess  []float64 // by how much its last readings were above what it would read with that fault
+	suspect *showing   // the last reading, if it was under the nodes by more than their swing explains
+	caught  *showing   // the worse of two such in a row, until the meter is mended
+	at      clock.Time // when that was
+	other   float64    // the most that the other loads drew at any such time
+
+	history []showing // the last readings since it was caught
+	above   int       // how many of those in a row were above the nodes
 }
 
 // isUnderNodes reports whether a reading is under the nodes, or comes from a meter that was and is not mended. It then has the cause.
@@ -30,17 +36,20 @@ func (m *Meter) isUnderNodes(b bound) bool {
 	}
 	shown, most := showing{b.watts, b.watts - b.likely}, b.watts/(1-m.Error)
 	low, high := m.cluster.measuredRange(m.possible(b.reading).widened(max(misdated, m.misdating())))
+	if m.caught != nil {
+		m.history = append(m.history[max(len(m.history)+1-2*m.readingsToMend(), 0):], shown)
+	}
 	before, blurred := m.suspect, (high-low)*min(2*m.cluster.blur()/m.Sample.Seconds(), 1) // a dip is deeper than the sensors show
 	switch m.suspect = nil; {
 	case most >= m.atLeast(low-blurred):
-		return m.caught != nil && !m.isMended(shown)
+		return m.caught != nil && !m.isMended(b.ended.to)
 	case b.scraped && most >= m.atLeast(m.lowestDraw(b.reading)): // it may be sound, and in a brief dip
 	default:
 		if m.suspect = &shown; before != nil {
-			m.catch(lower(*before, shown))
+			m.catch(lower(*before, shown), b.ended.to)
 		}
 	}
-	m.excess = nil
+	m.above = 0
 	m.disbelieve(m.explain(shown))
 	return true
 }
@@ -54,8 +63,13 @@ func lower(a, b showing) showing {
 }
 
 // catch drops all that the meter has said, since nobody knows when its fault began.
-func (m *Meter) catch(shown showing) {
-	m.caught, m.excess, m.windows = &shown, nil, nil
+func (m *Meter) catch(shown showing, at clock.Time) {
+	other := float64(m.OtherMost)
+	if count := len(m.bounds); count >= newest {
+		usual := max(spreadOfMeans(m.bounds, min(count, provenFor)).high, 0) + m.Error*shown.meter
+		other = min(other, usual+m.riseIn(at.Sub(m.bounds[count-1].ended.from)+RiseWithin)) // the means are older than the last bound
+	}
+	m.caught, m.at, m.other, m.above, m.windows = &shown, at, max(m.other, other), 0, nil
 	m.disbelieve(m.explain(shown))
 }
 
@@ -64,21 +78,56 @@ func (m *Meter) explain(shown showing) error {
 	return fmt.Errorf("it reads %v, while the nodes behind it draw %v; %s", power.Watts(shown.meter).Round(), power.Watts(shown.nodes).Round(), advice)
 }
 
-// isMended takes a reading that is above the nodes. With its fault, the meter would follow them at a gain between the least that fits the file, and a true one.
-func (m *Meter) isMended(shown showing) bool {
-	seen := 1 + m.Overhead
-	least, change := m.caught.meter/(seen*m.caught.nodes+float64(m.OtherMost)), seen*(shown.nodes-m.caught.nodes)
-	needed := max(newest, int(mendedAfter/m.Sample))
-	m.excess = append(m.excess[max(len(m.excess)+1-needed, 0):], shown.meter-m.caught.meter-max(least*change, change))
-	var sum float64
-	for _, watts := range m.excess {
-		sum += watts
+func (m *Meter) readingsToMend() int { return max(newest, int(mendedAfter/m.Sample)) }
+
+// isMended follows a reading that is above the nodes. The meter must have gained more than the other loads can have risen, since it was caught or in a jump.
+func (m *Meter) isMended(at clock.Time) bool {
+	needed := m.readingsToMend()
+	earlier, lately := m.history[:max(len(m.history)-needed, 0)], m.history[max(len(m.history)-needed, 0):]
+	if m.above++; m.above >= needed && (m.gain(*m.caught, m.other, lately) > m.riseIn(at.Sub(m.at)) || m.hasJumped(earlier, lately)) {
+		m.caught, m.history, m.distrust = nil, nil, 0
+		return true
 	}
-	blurred := slices.Max(m.excess) - slices.Min(m.excess) // what a swing can add to the sum
-	if len(m.excess) < needed || (sum-blurred)/float64(needed) <= 2*m.Error*m.caught.meter {
-		m.complaint = fmt.Errorf("it has read %v while the nodes behind it drew %v, and has not gained since", power.Watts(m.caught.meter).Round(), power.Watts(m.caught.nodes).Round())
+	m.complaint = fmt.Errorf("it has read %v while the nodes behind it drew %v, and has not gained since; if it is mended, restart this reader",
+		power.Watts(m.caught.meter).Round(), power.Watts(m.caught.nodes).Round())
+	return false
+}
+
+func (m *Meter) hasJumped(earlier, lately []showing) bool {
+	if len(earlier) < len(lately) {
 		return false
 	}
-	m.caught, m.excess, m.distrust = nil, nil, 0
-	return true
+	var mean showing
+	for _, shown := range earlier {
+		mean = showing{mean.meter + shown.meter/float64(len(earlier)), mean.nodes + shown.nodes/float64(len(earlier))}
+	}
+	blurred := spreadOf(m.excesses(mean, float64(m.OtherMost), earlier)).width() / float64(len(earlier))
+	return m.gain(mean, float64(m.OtherMost), lately)-blurred > m.riseIn(time.Duration(2*len(lately))*m.Sample)
 }
+
+// riseIn returns the most by which the other loads can rise in some time.
+func (m *Meter) riseIn(length time.Duration) float64 {
+	return min(math.Ceil(length.Seconds()/RiseWithin.Seconds())*float64(m.OtherRise), float64(m.OtherMost))
+}
+
+// gain returns by how much some readings are surely above those of a meter that is as wrong as it was at an earlier one.
+func (m *Meter) gain(since showing, other float64, readings []showing) float64 {
+	excesses, sum := m.excesses(since, other, readings), 0.0
+	for _, watts := range excesses {
+		sum += watts
+	}
+	return (sum-spreadOf(excesses).width())/float64(len(readings)) - 2*m.Error*since.meter // a swing can add that width to the sum
+}
+
+// excesses takes the most that the other loads drew at the earlier reading. The wrong meter would follow the nodes at a gain between the least that fits that, and a true one.
+func (m *Meter) excesses(since showing, other float64, readings []showing) (all []float64) {
+	seen := 1 + m.Overhead
+	least := since.meter / (seen*since.nodes + other)
+	for _, shown := range readings {
+		change := seen * (shown.nodes - since.nodes)
+		all = append(all, shown.meter-since.meter-max(least*change, change))
+	}
+	return all
+}
+
+func spreadOf(watts []float64) spread { return spread{slices.Min(watts), slices.Max(watts)} }

@@ -76,7 +76,7 @@ func (m *Meter) addBound(b bound) {
 			shown = showing{shown.meter + w.weight(back)*b.watts, shown.nodes + w.weight(back)*(b.watts-b.likely)}
 		}
 		if w.watts = slices.Max(means[:]) + m.misplaced(&w); w.watts < 0 {
-			m.catch(shown)
+			m.catch(shown, b.ended.to)
 			return
 		}
 		if !slices.ContainsFunc(m.latest, func(shorter window) bool { return shorter.watts <= w.watts }) {

@@ -94,7 +94,7 @@ func (p *plant) drawFault(r *rand.Rand, between func(least, most int) time.Durat
 		gain := 0.5 + 0.28*r.Float64()
 		p.from = max(p.from, p.faultAt+10*time.Second+3*p.sample)
 		p.fault = func(m *metering, _ *feed.Server) { m.feed.Gain = gain }
-		return false
+		return p.faultAt < 70*time.Second && gain < 0.6 // the other loads must not lift it above its nodes before it is caught
 	case kind <= 3 && p.scraped:
 		step := length * time.Duration([]int{-1, -1, 1}[r.IntN(3)])
 		p.fault = func(_ *metering, server *feed.Server) { server.Ahead += step }

@@ -45,7 +45,7 @@ type CircuitEntry struct {
 
 var feedNames = []string{"a", "b"}
 
-var askingOfFeeds = source.Asking{Within: 3 * meter.FeedPoll, Fresh: meter.FeedPoll / 4}
+var askingOfFeeds = source.Asking{Within: 3 * meter.FeedPoll, Every: meter.FeedPoll / 2, Fresh: meter.FeedPoll / 4}
 
 // Close ends all connections.
 func (f *File) Close() {
@@ -153,7 +153,7 @@ func (p *parser) meter(s *section, name string) (e Entry) {
 	for _, key := range []string{"node_error", "overhead"} {
 		s.require(e.IncludesNodes || !s.has(key), key, "means nothing unless the meter includes the nodes")
 	}
-	e.Sources = p.sources(s, source.Asking{Within: e.StaleAfter(), Fresh: e.PollEvery() / 2}, true)
+	e.Sources = p.sources(s, source.Asking{Within: e.StaleAfter(), Every: e.Sample / 2, Fresh: e.PollEvery() / 2}, true)
 	return e
 }
 

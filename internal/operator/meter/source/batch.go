@@ -25,9 +25,6 @@ const (
 	// lookAhead is how far past the server's present a query reaches. Once its clock is set back, its newest samples lie there,
 	// and it would give the older ones as new.
 	lookAhead = time.Hour
-
-	// clocksDiffer is by how much an exporter that dates its own samples may be ahead of the server.
-	clocksDiffer = time.Second / 2
 )
 
 type batchKey struct {
@@ -149,17 +146,17 @@ func (b *batch) dealOut(all model.Matrix) map[*Prometheus][]*model.SampleStream 
 	return dealt
 }
 
-// dateLast says when the last of a series' samples was taken.
-func (a *answer) dateLast(samples []model.SamplePair) (meter.Scrape, error) {
+// dateLast says when the last of a series' samples was taken. One that is dated ahead of the server is news only if the
+// poll before had another: either its exporter's clock is ahead, or the server's was set back and no more will come.
+func (a *answer) dateLast(samples []model.SamplePair, polledEvery time.Duration) meter.Scrape {
 	stamp := samples[len(samples)-1].Timestamp
 	age := a.present.Sub(stamp)
-	from := a.asked.Add(-age)
-	if from.Sub(a.samplesArrived) > clocksDiffer {
-		return meter.Scrape{}, fmt.Errorf("its last sample is dated %v after the server's present; has the server's clock been set back?", -age.Round(time.Second/10))
+	scrape := meter.Scrape{Stamp: int64(stamp), From: a.asked.Add(-age), To: min(a.told.Add(-age), a.samplesArrived)}
+	if scrape.From > a.samplesArrived {
+		scrape.From = a.asked.Add(-polledEvery)
 	}
-	scrape := meter.Scrape{Stamp: int64(stamp), From: min(from, a.samplesArrived), To: min(a.told.Add(-age), a.samplesArrived)}
 	if len(samples) > 1 {
 		scrape.Every = stamp.Sub(samples[len(samples)-2].Timestamp)
 	}
-	return scrape, nil
+	return scrape
 }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/gosnmp/gosnmp"
 
+	"wattlease/internal/base/clock"
 	"wattlease/internal/operator/meter/source"
 )
 
@@ -82,10 +83,12 @@ func TestManyCircuitsShareAFewQueriesAndConnections(t *testing.T) {
 	}
 }
 
-func TestASampleFromTheServersFutureIsRefused(t *testing.T) {
+// The reader then takes it for news only once it has moved, as it does not after the server's clock is set back.
+func TestTheNewestSampleCountsThoughItIsDatedAhead(t *testing.T) {
 	server, _, _ := servePrometheus(t, 1, -600)
-	if _, err := rackSource(server, "watts").Read(t.Context()); err == nil || !strings.Contains(err.Error(), "set back") {
-		t.Error(err)
+	values, err := rackSource(server, "watts").Read(t.Context())
+	if err != nil || values[0].Scrape.Stamp != 1_000_600_000 || values[0].Scrape.To > (clock.Uptime{}).Now() {
+		t.Error(values, err)
 	}
 }
 

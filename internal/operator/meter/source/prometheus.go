@@ -40,6 +40,7 @@ func NewServer(url string, ca *x509.CertPool) *Server {
 type Asking struct {
 	Authorization string        // the header's value, or ""
 	Within        time.Duration // an older sample is as good as none
+	Every         time.Duration // at most, between two polls
 	Fresh         time.Duration // for so long one answer serves all the sources that it has
 }
 
@@ -83,10 +84,7 @@ func (p *Prometheus) Read(ctx context.Context) ([]meter.Value, error) {
 	}
 	values := make([]meter.Value, len(all))
 	for i, series := range all {
-		values[i].Watts = float64(series.Values[len(series.Values)-1].Value) * p.Scale
-		if values[i].Scrape, err = a.dateLast(series.Values); err != nil {
-			return nil, err
-		}
+		values[i] = meter.Value{Watts: float64(series.Values[len(series.Values)-1].Value) * p.Scale, Scrape: a.dateLast(series.Values, p.batch.Every)}
 	}
 	return values, nil
 }
