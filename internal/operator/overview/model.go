@@ -230,10 +230,11 @@ func (d *Detail) growOutside(after *model, r *state.Request, m *member, typed *d
 	default:
 		return
 	}
-	after.floors += growth
-	after.outside += growth
+	aside := d.asideForAdded(r, m, typed)
+	after.floors, after.outside, after.aside = after.floors+growth, after.outside+growth, after.aside+aside
 	for b := d.tree().byState[m.circuit]; b != nil; b = b.outer {
-		after.circuits[b.original.Name].outside += growth
+		c := after.circuits[b.original.Name]
+		c.outside, c.aside = c.outside+growth, c.aside+aside
 	}
 }
 

@@ -1,6 +1,8 @@
 package overview
 
 import (
+	"wattlease/internal/base/datasheet"
+	"wattlease/internal/base/power"
 	"wattlease/internal/operator/warning"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/state"
@@ -52,4 +54,20 @@ func (s *Summary) aboutUnlimited() string {
 		return ""
 	}
 	return ". That is not so for " + briefList(s.unlimited.names) + ", which may have no limits; " + howToShowLimits
+}
+
+// asideForAdded returns what is set aside for a node that a request adds behind a BMC, until it has shown a limit. That may
+// be never: it is not to be powered before there is room. The arguments are those of growOutside.
+func (d *Detail) asideForAdded(r *state.Request, m *member, typed *datasheet.Sheet) power.Watts {
+	if r.Kind != state.AddNodes || len(m.strays) > 0 {
+		return 0
+	}
+	if typed == nil {
+		usual := state.Node{Sheet: &datasheet.Sheet{Range: datasheet.Range{Min: d.Min, Max: d.Max}, Device: d.Device}}
+		typed = usual.Amended(r).Sheet
+	}
+	if typed.HasTimer() || typed.Mode == datasheet.Watch || typed.Mode == datasheet.Simulate && !d.HasReal {
+		return 0
+	}
+	return typed.Span()
 }
