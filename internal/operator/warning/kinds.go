@@ -87,7 +87,7 @@ var (
 	SiteUnheard = declare("site_unheard", ticket,
 		"This hall does not hear its site")
 	FloorsOverBase = declare("floors_over_base", ticket,
-		"A hall's floors pass its base",
+		"A hall's floors, or its loads, pass its base",
 		HoldOff)
 	SimulatedByDefault = declare("simulated_by_default", ticket,
 		"Beside real nodes, an agent simulates only because it has no mode")
@@ -99,7 +99,7 @@ var (
 	SensorsFailed = declare("sensors_failed", ticket,
 		"A real node's sensor gives no reading, or an impossible one")
 	MinimumsUnmet = declare("minimums_unmet", ticket,
-		"A limit, or another job's maximum, leaves jobs under their minimums")
+		"A limit, or another job's maximum, leaves jobs or halls under their minimums")
 	FloorsOverComingLimit = declare("floors_over_coming_limit", ticket,
 		"The floors would not fit a coming limit, or the loads' fallbacks")
 	LoadSilent = declare("load_silent", ticket,

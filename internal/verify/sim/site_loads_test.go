@@ -60,7 +60,13 @@ func (s *siteScript) leaveAboveBases(watts power.Watts) {
 func TestAHallsLoadIsNotEnforcedWhileNeitherItsNodesNorItsSiteHaveRoom(t *testing.T) {
 	for name, crowd := range map[string]func(*siteScript){
 		"a full site": func(s *siteScript) { s.leaveAboveBases(100) },
-		"a cut":       func(s *siteScript) { s.lose(s.site.link(s.east)); s.reach(hallBase, siteCap-hallBase) },
+		"a loan, but no word of the load": func(s *siteScript) {
+			s.lose(func(_, _ *process, m wire.Message) bool {
+				_, isPing := m.(*wire.HallPing)
+				return isPing
+			})
+		},
+		"a cut": func(s *siteScript) { s.lose(s.site.link(s.east)); s.reach(hallBase, siteCap-hallBase) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newSiteScript(t, "ideal", 0)
@@ -347,5 +353,19 @@ func TestASiteIsNotInForceWhileAHallCanNeitherPayNorBorrowForItsLoad(t *testing.
 	s.read(s.east, 700)
 	if s.wait(loweringLimit); s.log.state.CeilingEnforcement().Standing == state.InForce {
 		t.Fatal("the ceiling is called enforced")
+	}
+}
+
+func TestASiteCountsOnNothingThatAnOlderHallCannotAcknowledge(t *testing.T) {
+	s := newSiteScript(t, "ideal", 0, func(s *siteScript) { s.east.upgradedAt = clock.Never })
+	s.save(state.Request{Kind: state.SetLoad, Name: "pumps", Terms: state.LoadTerms{TTL: new(int64(600)), Fallback: new(siteCap - 2*hallBase - 200)}})
+	s.enforceLoad(s.east, 700)
+	s.wait(loweringLimit)
+	before := s.log.state.CreditOf(s.east.name)
+	s.lose(s.between(processesOf(s.roots), processesOf(s.east.roots), true))
+	s.read(s.east, 0)
+	s.wait(loweringLimit)
+	if after := s.log.state.CreditOf(s.east.name); before.Paid != 0 || after.Held != 200 {
+		t.Fatalf("its credit was %+v, and is %+v", before, after)
 	}
 }
