@@ -34,6 +34,7 @@ day; [docs/performance.md](../docs/performance.md) has the current ones.
 | | [meters](meters.md) | How is the cap held at a meter that includes the nodes? |
 | | [meter-swings](meter-swings.md) | How does a reader bound the other loads while jobs swing? |
 | | [metered-campus](metered-campus.md) | Does it hold a campus at its meter? |
+| | [meter-readings](meter-readings.md) | What time does a reading cover, and when is it believed? |
 | | [circuit-meters](circuit-meters.md) | How do 10,000 circuits get meters and two feeds, without flooding the log? |
 | | [quarantine](quarantine.md) | What is a device worth once it has been caught? |
 | | [one-rule-for-a-test](one-rule-for-a-test.md) | What shows that a device obeys? |
@@ -194,6 +195,7 @@ One entry for each bug: who found it, how it showed, its cause, the fix, its tes
 | [halls](bugs/halls) | Sites and their halls |
 | [recovery](bugs/recovery) | Backups, restores and upgrades |
 | [access](bugs/access) | Tokens and keys |
+| [meters](bugs/meters) | Meters and their readers |
 | [bills](bugs/bills) | Jobs' bills and records |
 | [slurm](bugs/slurm) | Slurm |
 | [operators](bugs/operators) | What operators are told |
@@ -203,4 +205,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix, its tes
 
 [The last check](last-check.md) says what was run on this version, and what was seen but not traced.
 These say what became of bugs that were only suspected: in [saved data](leads/1.md), [the cap](leads/2.md), [halls](leads/3.md), [bills](leads/bills.md),
-[falls and access](leads/falls.md), [reuse](leads/6.md), [answers](leads/7.md) and [checks](leads/checks.md).
+[falls and access](leads/falls.md), [reuse](leads/6.md), [answers](leads/7.md) and [checks](leads/checks.md). [Those since 0.6.0](leads/since-0.6.md) are still open.

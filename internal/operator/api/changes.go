@@ -391,12 +391,12 @@ type Entry struct {
 // TheCluster is the actor of what nobody asked for. No token can have that name.
 const TheCluster = "the cluster"
 
-// MaxEntries is the highest Limit of a HistoryQuery: all the changes, refusals, denials and events that are kept.
-const MaxEntries = 46_000
+// MaxEntries is the highest Limit of a HistoryQuery.
+const MaxEntries = 26_000
 
 // HistoryQuery picks entries of the history.
 type HistoryQuery struct {
-	Limit  int       `query:"limit" default:"50" minimum:"1" maximum:"46000"`
+	Limit  int       `query:"limit" default:"50" minimum:"1" maximum:"26000"`
 	Before uint64    `query:"before" doc:"Only entries with a lower revision"`
 	Since  time.Time `query:"since" doc:"Only entries from this time on"`
 	Who    string    `query:"who" maxLength:"64" doc:"Only those of the token or the person with this name, or of 'the cluster'"`

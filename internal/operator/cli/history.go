@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"math"
 	"time"
 
 	"wattlease/internal/base/calendar"
@@ -21,7 +22,7 @@ type historyCmd struct {
 func (cmd *historyCmd) query() (q api.HistoryQuery, err error) {
 	q = api.HistoryQuery{Limit: 30, Before: cmd.Before, Who: cmd.Who}
 	if cmd.Since != "" {
-		q.Limit = api.MaxEntries
+		q.Limit = math.MaxInt
 		q.Since, _, err = calendar.ParsePeriod(cmd.Since, "", time.Now())
 	}
 	if cmd.Limit != nil {
@@ -35,7 +36,9 @@ func (cmd *historyCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return Report(err, cmd.JSON)
 	}
-	fetch := func(c *client.Client, ctx context.Context) ([]api.Entry, error) { return c.History(ctx, q) }
+	fetch := func(c *client.Client, ctx context.Context) ([]api.Entry, error) {
+		return allPages(q, func(page api.HistoryQuery) ([]api.Entry, error) { return c.History(ctx, page) })
+	}
 	return query(ctx, &cmd.common, fetch, func(p printer, entries []api.Entry) {
 		p.row("REVISION", "TIME", "WHO", "OUTCOME", "WHAT")
 		for _, e := range entries {
@@ -43,6 +46,19 @@ func (cmd *historyCmd) Run(ctx context.Context) error {
 			p.row(e.Revision, stamp(e.Time), e.Actor, outcome, what)
 		}
 	})
+}
+
+// allPages asks as often as it must, since the history keeps more entries than one answer may have.
+func allPages(q api.HistoryQuery, ask func(api.HistoryQuery) ([]api.Entry, error)) ([]api.Entry, error) {
+	all := []api.Entry{}
+	for page := q; ; {
+		page.Limit = min(q.Limit-len(all), api.MaxEntries)
+		entries, err := ask(page)
+		if all = append(all, entries...); err != nil || len(entries) < page.Limit || len(all) == q.Limit {
+			return all, err
+		}
+		page.Before = entries[len(entries)-1].Revision
+	}
 }
 
 func describeEntry(e api.Entry) (outcome, what string) {

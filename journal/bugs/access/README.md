@@ -53,3 +53,4 @@
 - [17 sign-outs ended a person's other session](sign-outs-end-another-session.md)
 - [An error in the file for sign-in gave its secret to anybody](slip-hands-out-client-secret.md)
 - [Revoking a token by its value published it](token-in-the-history.md)
+- [A login dropped the session of another cluster at the same path](login-drops-another-clusters-session.md)

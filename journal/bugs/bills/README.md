@@ -175,3 +175,22 @@ Most of these entries patch the design of f1db4f7, in which every root worked ou
 - [Runs that were dated late, crowded out or in doubt skipped the month's end](runs-skip-the-months-end.md)
 - [A name could hold a formula where semicolons separate](semicolon-makes-a-formula.md)
 - [A slow epilog multiplied a job's share](slow-epilog-doubles-a-share.md)
+- [A busy job seemed to share every node that it ever had](busy-job-shares-nodes-that-it-left.md)
+- [A job that had ended kept its share until it was cleared](cleared-job-keeps-its-share-of-the-next.md)
+- [A late status cut a job's run in two](late-status-splits-a-run.md)
+- [A resize that could change no bill left a gap](lone-resized-pod-loses-its-bill.md)
+- [A long namespace had no user](long-namespace-has-no-user.md)
+- [A job paid for a whole node while nobody knew if its neighbour ran](neighbour-pays-for-a-sharers-gap.md)
+- [A job lost an operator's priority between two of its pods](next-pod-drops-operators-priority.md)
+- [A late share did not reach an old job's earlier sums](old-job-keeps-its-old-share.md)
+- [Bills fell behind for good on nodes with a job on each core](packed-nodes-lose-their-bills.md)
+- [A pod in another hall left its job on old nodes](pod-elsewhere-keeps-old-nodes.md)
+- [A refused list left a job on nodes that it had given up](refused-list-leaves-old-nodes.md)
+- [A pod that was resized unseen paid its new share from the outage's start](resized-pod-pays-its-new-share-too-early.md)
+- [Neighbours paid for a pod that had vanished unseen](restore-and-restart-unbill-deleted-pods.md)
+- [After a restore, a job that had ended came back as unsure](restore-brings-back-a-deleted-pods-job.md)
+- [Revived sharers stalled all bills](restored-sharers-stall-all-bills.md)
+- [Small services pushed a high-priority job off its nodes](services-crowd-out-the-high-job.md)
+- [A connector that lost the API server for 30 s missed deleted pods](short-cut-from-server-unbills-pods.md)
+- [A neighbour on a node that is not registered voided a job's maximum](unknown-node-voids-a-maximum.md)
+- [Roots that started years later pushed their records out](years-off-push-out-the-records.md)

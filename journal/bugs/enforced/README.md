@@ -95,3 +95,6 @@
 - [A rack of BMCs could pass its meter](gaps-in-samples-pass-a-racks-meter.md)
 - [An ended enclave's last seconds were booked on its namesake's circuits](reused-enclave-name-spoils-proof.md)
 - [`limit show` called a limit met while silent nodes passed it by 26%](silent-nodes-meet-a-limit-early.md)
+- [A maximum was enforced over a quarantine](maximum-enforced-over-a-quarantine.md)
+- [A rolling restart of the managers held up "enforced"](rolling-restart-holds-up-enforced.md)
+- [A stalling agent never ended its probation](stalling-agent-never-ends-probation.md)

@@ -97,3 +97,6 @@
 - [A lower base on a site in deficit left a loan for good](lower-base-leaves-a-loan-for-good.md)
 - [A restored site freed a base that silent nodes kept](restored-site-frees-a-kept-base.md)
 - [Two halls' loads on a full site were never enforced](two-halls-loads-are-never-enforced.md)
+- [Seven flaws of the first credits](flaws-of-the-first-credits.md)
+- [A hall borrowed from a site that was rolled back past a change of its roots](hall-follows-a-rolled-back-site.md)
+- [A hall's `why` and previews missed what its site does](halls-answers-miss-the-site.md)

@@ -46,3 +46,4 @@
 - [A lowering beside a stream of new circuits floored every node](added-circuits-floor-keeping-nodes.md)
 - [A BMC node that heard no cut made a lowering late](deaf-bmc-delays-a-lowering.md)
 - [Floors rose into the room of a limit that was saved for later](floors-rise-past-a-later-limit.md)
+- [A takeover on slow storage dropped its nodes (open for a manager that dies)](takeover-on-slow-storage.md)

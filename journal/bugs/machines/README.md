@@ -122,3 +122,10 @@
 - [A session that ended unused passed for a wrong password](unused-session-passes-for-a-wrong-password.md)
 - [Watching ended a quarantine](watching-ends-a-quarantine.md)
 - [Writes that were answered with 202 floored all nodes](writes-answered-202-floor-all-nodes.md)
+- [A node stayed on record as hung after its release](hang-outlives-release.md)
+- [A stuck node with a narrow range passed for a failed sensor](narrow-range-hides-a-stuck-node.md)
+- [An old guard held a tested job down](old-guard-holds-a-tested-job-down.md)
+- [Pods ran before their guard](pods-run-before-their-guard.md)
+- [After a restore, sound BMC nodes were called unservable](restore-calls-sound-bmcs-unservable.md)
+- [An unheard BMC shifted the reported draw down](unheard-bmc-shifts-the-draw-down.md)
+- [A waiting floor starved a quarantine's test](waiting-floor-starves-a-quarantines-test.md)

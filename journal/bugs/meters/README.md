@@ -21,3 +21,8 @@
 - [A site counted a hall's margin as draw](site-counts-a-halls-margin.md)
 - [A slow meter spoiled the proof of a limit that was kept](slow-meter-spoils-a-proof.md)
 - [A steady meter's repeat was dated late](steady-repeat-dated-late.md)
+- [`meter check` passed a meter far under its nodes](check-fooled-by-silence.md)
+- [An exporter whose clock was ahead was never read](exporter-ahead.md)
+- [A mended meter stayed in doubt](mended-meter-stays-in-doubt.md)
+- [Rising loads passed for the repair of a meter](rising-loads-pardon-a-meter.md)
+- [A scrape was taken for a reading that had just ended](scrape-of-an-old-reading.md)

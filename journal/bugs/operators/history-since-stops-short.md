@@ -4,6 +4,6 @@
 
 **Cause.** The highest limit was not raised when refusals got room of their own.
 
-**Fix.** It is the sum of all that is kept.
+**Fix.** The CLI asks for page after page. A first fix raised the limit, and an independent test by a model found that roots of 0.6.0 then refused every `--since` (`history-since-fails-on-old-roots`).
 
-**Test.** `TestSinceAsksForAllThatTheHistoryKeeps`.
+**Test.** `TestSinceListsMoreThanOneAnswerMayHave`.

@@ -40,3 +40,5 @@
 - [A takeover spent watts that had left the ramp](takeover-spends-held-watts.md)
 - [The note on a hasty ramp understated its jump](hasty-ramp-note-omits-the-lead.md)
 - [Under a falling cap, one silent BMC wore all the others](silent-bmc-wears-the-rest.md)
+- [Hung nodes that could not leave switched the ramp off](hung-leavers-switch-the-ramp-off.md)
+- [One move after another hid a fall from the ramp](transits-hide-a-fall.md)

@@ -86,3 +86,5 @@
 - [A restore ended a quarantine](restore-ends-a-quarantine.md)
 - [Rolled-back roots and a removed one leased an old cap](rollback-with-no-caches.md)
 - [A practice restore took agents unless it was marked](unmarked-rehearsal-takes-nodes.md)
+- [A cache that named later roots ended the doubt of rolled-back ones](any-cache-vouches-for-rolled-back-roots.md)
+- [Each leader weighed a reboot by its own process alone](removed-roots-ticket-skips-the-doubt.md)

@@ -77,3 +77,4 @@
 - [An old root that could not read the log was listed as recovering](old-root-is-listed-as-recovering.md)
 - [`root replace` refused the step that the manual gives](replace-refuses-an-empty-root.md)
 - [Two empty roots of four waited, where one empty and one dead went on](two-empty-roots-of-four-wait.md)
+- [A refusal's text differed between roots](refusal-differs-between-roots.md)

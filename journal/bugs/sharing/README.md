@@ -64,3 +64,4 @@
 - [A few late nodes had a large job cut](stragglers-collapse-a-job.md)
 - [On slow devices, rising jobs got their watts too late](band-swallows-probes.md)
 - [A slightly lower offer withdrew every raise that was still landing](raises-withdrawn-in-flight.md)
+- [A takeover or a short cut cost nodes in spanning circuits their watts](stuck-watts-and-parts-wants.md)
