@@ -38,6 +38,7 @@ func (l *leader) watchOverdrawn(now clock.Time) {
 		l.byName[n.Enclave].wantReadings(now)
 	}
 	l.watchQuarantines(now)
+	l.recallGuards()
 }
 
 // noteOverdraws puts what the enclave's new readings change in the next entry. Whatever

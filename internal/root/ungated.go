@@ -2,7 +2,9 @@ package root
 
 import (
 	"wattlease/internal/base/clock"
+	"wattlease/internal/base/datasheet"
 	"wattlease/internal/protocol/lease"
+	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/state"
 )
 
@@ -27,4 +29,25 @@ func (e *enclave) noteBoots() {
 		}
 	}
 	e.silentUngated, e.bootsNoted = silent, readings.At
+}
+
+// recallGuards is called once a second. After the switch to format 7 it has the real nodes announce themselves again,
+// some at a time, since a guard's word that it is ungated was dropped until then.
+func (l *leader) recallGuards() {
+	asked := 0
+	for _, e := range l.enclaves {
+		if l.state.Format() < state.Format7 {
+			e.owesRecall = true
+			continue
+		}
+		if !e.owesRecall || asked >= membersPerTurn {
+			continue
+		}
+		e.owesRecall, asked = false, asked+len(e.Members)
+		for _, n := range e.Members {
+			if n.Hardware != nil && n.Hardware.Mode != datasheet.Simulate && n.Addr.IsValid() {
+				l.root.out.Send(n.Addr, &wire.Probe{Node: n.Name, Serial: l.state.KeySerial(n.Name), TellRoots: true})
+			}
+		}
+	}
 }

@@ -37,6 +37,7 @@ func (g *Guard) followTrials(now clock.Time) {
 		}
 		g.reading.Untested = g.reading.Untested || p.untested
 	}
+	g.reading.Slack = len(g.parts) > 1 && g.reading.Parts.Held != g.reading.Parts.Limited
 }
 
 // meterShowsExcess reports whether the meter reads more than the limits and the working sensors explain.

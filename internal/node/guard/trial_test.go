@@ -29,7 +29,7 @@ func TestAReadingSaysWhichPartsFollowTheSetting(t *testing.T) {
 		t.Errorf("under a full load parts %b followed: %+v", followed, n.Sense())
 	}
 	n.fakes[1].demand = 90
-	if followed := n.test(); followed != 0b101 {
+	if followed := n.test(); followed != 0b101 || !n.Sense().Slack {
 		t.Errorf("with one idle, parts %b followed", followed)
 	}
 	n.fakes[0].sensorFault = lost

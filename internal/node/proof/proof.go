@@ -55,17 +55,18 @@ func (r Rating) isStep(from, to Sample) bool {
 	return max(to.Limit-from.Limit, from.Limit-to.Limit) >= max(lease.Trial(r.Span)/4, 1)
 }
 
-// follows reports whether the draw has gone at least half of a step's way, and further than noise is likely to take it.
+// follows reports whether the draw has gone at least half of a step's way, and further if noise is likely to take it that far.
 func (r Rating) follows(from, to stretch) bool {
 	if to.Limit < from.Limit {
 		from, to = to, from
 	}
 	moved := to.mean() - from.mean()
 	noise := r.Error * (from.mean()/math.Sqrt(from.count) + to.mean()/math.Sqrt(to.count))
-	return moved >= float64(to.Limit-from.Limit)/2 && moved > noise
+	step := float64(to.Limit - from.Limit)
+	return moved >= min(max(step/2, noise), step*3/4) // or a sound part could never follow a small step
 }
 
-// stretch is some samples in a row that have the draw at its limit.
+// stretch is some samples that have the draw at its limit. Brief dips of the load between them are left out.
 type stretch struct {
 	Sample     // the last
 	began      clock.Time
@@ -82,7 +83,7 @@ func (s *stretch) mean() float64 { return s.sum / s.count }
 type Proof struct {
 	held  stretch     // the last that was a whole Dwell long; zero once the draw has left its limit by itself
 	next  stretch     // the samples since
-	holds bool        // the draw is still as in held
+	holds bool        // the draw is still as in held, but for a brief dip
 	step  power.Watts // that it followed to get there; 0 if it got there by itself
 
 	rose, fell bool
@@ -90,21 +91,22 @@ type Proof struct {
 
 // Observe takes in the next sample. The caller starts anew after one that is above all recent limits.
 func (p *Proof) Observe(r Rating, s Sample) {
-	if r.isStep(p.next.Sample, s) || !r.holds(s) {
+	above := Exceeds(r.Sensor, s.Draw, s.Limit)
+	if r.isStep(p.next.Sample, s) || above || s.At.Sub(p.next.At) > r.Reach {
 		p.next = stretch{}
 	}
 	step := s.Limit - p.held.Limit
 	stepped := p.held.count > 0 && r.isStep(p.held.Sample, s) && step*(s.Setting-p.held.Setting) > 0
 	tooLate := p.next.count == 0 && s.At.Sub(p.held.At) > r.Reach
-	if tooLate || !stepped && !r.holds(s) {
+	if tooLate || !stepped && above {
 		p.Interrupt()
 		stepped = false
 	}
-	if p.holds = p.holds && !r.isStep(p.held.Sample, s); p.holds {
-		p.held.At = s.At
-	}
-	if !r.holds(s) {
+	if p.holds = p.holds && !r.isStep(p.held.Sample, s); !r.holds(s) {
 		return
+	}
+	if p.holds {
+		p.held.At = s.At
 	}
 	if p.next.add(s); s.At.Sub(p.next.began) < Dwell {
 		return

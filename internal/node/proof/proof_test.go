@@ -39,3 +39,28 @@ func TestOnlyADrawThatFollowsBothWaysCompletesAProof(t *testing.T) {
 		}
 	}
 }
+
+func TestASoundPartPassesThoughItsLoadDipsOrItsStepIsSmall(t *testing.T) {
+	for name, c := range map[string]struct {
+		sensor    datasheet.Sensor
+		step, dip power.Watts
+	}{
+		"dips":         {step: 237, dip: 500},
+		"a small step": {sensor: datasheet.Sensor{Error: 0.1}, step: 70},
+	} {
+		var p Proof
+		for i := range 30 {
+			s := Sample{At: clock.Time(0).Add(time.Duration(i+1) * 100 * time.Millisecond), Limit: 1200}
+			if i/10 != 1 {
+				s.Limit += c.step
+			}
+			if s.Draw, s.Setting = s.Limit, s.Limit; i%5 >= 2 {
+				s.Draw -= c.dip
+			}
+			p.Observe(Rating{Sensor: c.sensor, Span: 1900, Reach: 450 * time.Millisecond}, s)
+		}
+		if !p.Complete() {
+			t.Errorf("with %s: %+v", name, p)
+		}
+	}
+}

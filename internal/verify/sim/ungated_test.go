@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"wattlease/internal/base/clock"
 	"wattlease/internal/base/datasheet"
 	"wattlease/internal/root/state"
 )
@@ -46,5 +47,20 @@ func TestRoomIsMadeForAnUngatedNodeThatMayBeBooting(t *testing.T) {
 				t.Errorf("once its guard runs, the others have not got %d W back: %s", before, s.potentials())
 			}
 		})
+	}
+}
+
+func TestAnUngatedGuardIsKnownSoonAfterTheSwitchOfFormats(t *testing.T) {
+	s := newSiteScript(t, "ideal", 0, func(s *siteScript) {
+		n := s.east.world.nodes[0]
+		s.east.upgradedAt, n.mode, n.ungated = clock.Never, datasheet.Enforce, true
+	})
+	saved := func() *state.Node { return s.east.log.state.Node(s.east.world.nodes[0].name) }
+	if saved().IsUngated() {
+		t.Fatal("the hall was upgraded")
+	}
+	s.east.upgradedAt = 0
+	if s.wait(5 * time.Second); !saved().IsUngated() {
+		t.Error("the roots do not know it")
 	}
 }
