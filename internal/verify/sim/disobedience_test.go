@@ -153,7 +153,10 @@ func TestAMaximumThatEqualsTheFloorWaitsForTheSensor(t *testing.T) {
 		t.Fatalf("it is called enforced, and n1 draws %v", s.node(1).draw())
 	}
 	obey()
-	s.wait(forgivingLimit)
+	if s.wait(forgivingLimit); enforced() {
+		t.Fatal("it is called enforced over a quarantine")
+	}
+	s.save(state.Request{Kind: state.ClearDevices, Nodes: "n1"}) // the maximum leaves no setting to test it with
 	s.until("it is enforced", enforced)
 }
 

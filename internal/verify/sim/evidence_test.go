@@ -86,6 +86,7 @@ func TestAHigherFloorIsNotEnforcedUntilTheSensorsConfirmItsRoom(t *testing.T) {
 			s.demandNeverEnforced(revision)
 			obey()
 			s.wait(forgivingLimit)
+			s.until("the mended device has passed its test", func() bool { return !s.log.state.Node("n3").OnTrial })
 			s.until("it is enforced", func() bool { return s.log.state.Enforced(revision) })
 		})
 	}
