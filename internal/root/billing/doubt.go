@@ -66,8 +66,11 @@ func (b *Book) doubtsOf(r, other *Run) (doubts []Count) {
 	if !r.mayShareWith(other) {
 		return nil
 	}
-	for _, region := range other.Unsure.during(other.Period) {
-		doubts = append(doubts, Count{Region: region})
+	// After a restore, a doubt reaches back to the backup. A job that began since then has most likely followed the other; see succeeds.
+	if since := other.Unsure.hull().From; since >= b.LastLost.Until || since >= r.began() {
+		for _, region := range other.Unsure.during(other.Period) {
+			doubts = append(doubts, Count{Region: region})
+		}
 	}
 	if b.Format7 && !b.succeeds(r, other) {
 		for _, region := range other.stayed(other.Undated) {

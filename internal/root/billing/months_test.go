@@ -81,3 +81,21 @@ func TestYearsWithNoRootGiveARunOnlyTwoRecords(t *testing.T) {
 		t.Errorf("it has %d runs", w.book.CountRuns("7"))
 	}
 }
+
+func TestFormat6CutsARunOnceAndCountsTheRestAnew(t *testing.T) {
+	w := newWorld(t)
+	w.book.Format7 = false
+	month := w.endMonthIn(10_000)
+	job := w.start("7", 1, 1)
+	w.pass(14_000)
+	w.entry(func() {
+		w.book.End(w.book.Find(job), w.date(), Noticed)
+		w.book.CutEndedInFormat6(month)
+	})
+	if rest := w.book.Find(Key{"7", month}); rest == nil || len(rest.Slices) > 0 {
+		t.Fatalf("the rest is %+v", rest)
+	}
+	w.pass(5000)
+	w.wantBill(job, 15_000, 10_000, 0)
+	w.wantBill(Key{"7", month}, 6000, 4000, 0)
+}

@@ -255,3 +255,15 @@ func TestAKeptRecordEndsARevivedRunsHoldOnItsShare(t *testing.T) {
 	w.endAll(next)
 	w.wantBill(next, 30_000, 20_000, 0)
 }
+
+func TestADoubtThatARestoreHasWidenedSparesTheJobsThatBeganSince(t *testing.T) {
+	w := newWorld(t)
+	shrunk := w.startSharing("shrunk", Stake{CPUs: 1})
+	w.pass(10_000)
+	w.entry(func() { w.book.Recover(2, noon+2000, 0); w.book.ConfirmAll() })
+	next := w.startSharing("next", Stake{GPUs: 1})
+	w.pass(20_000)
+	w.entry(func() { w.book.DateUnsure(w.book.Find(shrunk), ranges.Of(1), noon+2000, w.date()) })
+	w.endAll(shrunk, next)
+	w.wantBill(next, 30_000, 20_000, 0)
+}

@@ -18,6 +18,7 @@ type books struct {
 	dates, hasShares bool                     // it dates all runs after each list, and gives each job a share
 	shares           map[string][]state.Share // by job
 	filesLost        bool                     // in a restore
+	backedUp         map[string]bool          // the jobs that the log had had by the backup
 	unheard          map[string]bool          // the jobs that had started by a restore, and that no log had
 }
 
@@ -87,6 +88,10 @@ func (b *billingRun) checkAgainstSchedule() {
 			owed, sheet := b.owedBy(job, ran), b.scenario.Machine.Sheet(job.Nodes[0])
 			allowed := (0.01 + sheet.Bias) * max(owed, 100*sheet.Sample.Seconds()*float64(sheet.Max)*float64(len(job.Nodes)))
 			mayLack, mayTake := b.isUnrecorded(job), slices.ContainsFunc(b.sharersOf(job), b.isUnrecorded)
+			watched := b.lost == billing.Period{} && !slices.ContainsFunc(job.Nodes, func(node int) bool { return b.stopped[node-1] })
+			if b.shares != nil && watched && paid.Gap > paid.Had/50+2*int64(len(job.Nodes)) { // as checkSharing demands without shares
+				b.t.Errorf("nothing explains the gap of %s in %v: %+v", job.ID, ran, paid)
+			}
 			if joules := float64(paid.Joules); !mayTake && joules > owed+allowed || !mayLack && joules+float64(paid.Gap)*float64(sheet.Max)/1000 < owed-allowed {
 				b.t.Errorf("%s owes %.0f J for %v, and pays %+v", job.ID, owed, ran, paid)
 			}
@@ -105,7 +110,7 @@ func (b *billingRun) noteRestore(filesKept bool) {
 
 // isUnrecorded reports whether a restore has left nothing of a job's start. Dates cannot add it, since other jobs' records may have that time.
 func (b *billingRun) isUnrecorded(job scenario.Job) bool {
-	return b.unheard[job.ID] || b.filesLost && b.dateOf(job.Start) < b.lost.Until
+	return b.unheard[job.ID] || b.filesLost && !b.backedUp[job.ID] && b.dateOf(job.Start) < b.lost.Until
 }
 
 func (b *billingRun) sharersOf(job scenario.Job) []scenario.Job {

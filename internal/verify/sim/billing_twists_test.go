@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"cmp"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -114,6 +115,7 @@ func (b *billingRun) planRestores(at time.Duration, all ...restoring) {
 	backUp := func() bool {
 		_, answered := b.readBills()
 		records, snapshot, b.lost.From = nil, b.log.state.Snapshot(), b.log.state.Book().Now
+		b.backedUp = maps.Clone(b.started)
 		for cursor, more := (joblog.Cursor{}), answered; more; {
 			batch, rest, err := b.clerks[b.log.leader].Export(&cursor)
 			if more, answered = rest, err == nil; answered {
