@@ -77,6 +77,19 @@ func TestANeighbourNeverPaysByStakesThatWereForgotten(t *testing.T) {
 	}
 }
 
+func TestARunThatChangesEveryTwoSecondsTakesBoundedRoomAndLosesNothing(t *testing.T) {
+	w := newWorld(t)
+	job := Key{"7", w.date()}
+	for i := range uint32(2 * maxDatedStays) {
+		w.share(job, ranges.Set{1, 2 + i%2})
+		w.pass(2000)
+	}
+	w.endAll(job)
+	if w.wantBill(job, maxDatedStays*12_000, maxDatedStays*6000, 0); len(w.book.Find(job).Stays) > maxDatedStays {
+		t.Error("it has too many stays")
+	}
+}
+
 func TestABusyJobIsNoNeighbourOnANodeThatItLeftLongAgo(t *testing.T) {
 	w := newWorld(t)
 	busy := w.share(Key{"busy", w.date()}, ranges.Of(1, 2), Stake{GPUs: 7})
