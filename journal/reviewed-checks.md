@@ -3,6 +3,30 @@
 A test that is wrong may be replaced only by one as strict. These are the verdicts of models that wrote none of the changes that they judged. They rest on reading, unless a run is named.
 [The leads](leads/checks.md) have those from before 0.4.0. Added tests are left out.
 
+## Since 0.6.0
+
+Each review read the changed tests, checkers and promises of one area against 7d1bbada. None ran the removals of rules. Changes that were found as strict or stricter are left out.
+
+| Change | Verdict | Outcome |
+|---|---|---|
+| `four-roots-outlast-a-power-cut` keeps its caches | Weaker: with no caches the roots now wait for `confirm` | A recorded cost. `takeover-undoes-a-confirmed-reboot` plays that case on three roots |
+| `rehearsal-takes-a-cut-off-agent` and `-hall` give `--rehearse` once `restore` asks for it | An easier case. They prove that the operator is asked. One who answers `--live` for a practice still gets the old cap leased | The first now checks that the rehearsal runs |
+| The promises no longer assume that a removed root's data is deleted | Stronger than the product: three scripts broke it | Those are fixed. What is left is a known issue |
+| `state/sessions_test.go` runs only the newest format | It no longer covers the rule of format 6 | Mended |
+| `judge.py` skipped "what is called enforced holds" after any restore | Weaker | Mended |
+| `checkRoomAtWorst` skipped every new or replaced circuit | Weaker than its first form | Mended |
+| `cannotBeTested` takes the product's own `BaseRoom` | A credit that is wrongly low excuses itself | Accepted |
+| A restored site's ledger is excused all of a hall's `Held`; a hall that joins again is excused its former loan; a regrouping has a move's time | Slightly weaker, and bounded | Accepted |
+| `check_site_loads.go` gives no deadline to a hall whose meter reads every second, and adds up settings only | New, but blind to those | Open |
+| A test of a device waits while a job's minimum is above the floor | A weaker promise, which the step down needs | A recorded cost |
+| No test of an agent passes a quarantine with a dead sensor, and `checkReserves` skips seeds with holds | Less is covered | Open |
+| The only test of the guard's `Slack` went with the field | That hid `new-guard-passes-idle-parts-to-an-old-agent` | See that script |
+| `TestWhichValuesCountAsNew` allows a sixteenth of a rise more | Slightly weaker | Accepted |
+| The meters' manual asks for a restart of the readers after a small repair | Weaker than "all returns to normal once the meter is well" | Open |
+| With shares, the bills' seeds accept a bill that is all gap. Their excuse for a restore covers whole bills, and shared time may be billed at 0 J | Weaker | BILLS1 |
+| No test of package `billing` runs format 6, and `TestARunThatKeepsChanging` changes every 10 s, and no longer 2 | Less is covered | BILLS2 |
+| After a connector's outage, the next job on a node can have a gap, where a sharer used to pay | Weaker for that job | A recorded cost |
+
 ## Since 0.5.0
 
 The review read every changed or deleted line of `faults/`, the auditor, the simulator's checkers and promises.md, and every removed line of a Go test outside the estimator and the old trainer. It compared the lists of tests' names, too.

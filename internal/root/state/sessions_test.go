@@ -33,13 +33,19 @@ func TestAChangeThatFollowsTheEndOfItsSessionInTheLogIsDenied(t *testing.T) {
 }
 
 func TestNoEndedSessionComesBackWhenTheListIsFull(t *testing.T) {
+	for _, format := range []Format{Format6, Newest} {
+		t.Run(fmt.Sprint("format ", format), func(t *testing.T) { fillEndings(t, format) })
+	}
+}
+
+func fillEndings(t *testing.T, format Format) {
 	random := rand.New(rand.NewPCG(1, 2))
 	var list, all Endings
 	for revision := uint64(1); revision <= 3*maxEndings; revision++ {
 		e := Ending{Name: fmt.Sprint(PersonPrefix, random.IntN(1+random.IntN(3)*maxEndings)), Token: uint64(random.IntN(50)), Before: revision}
 		kept := slices.Clone(list)
 		earlier := list
-		if list, all = list.with(e, Newest), append(all, e); len(list) > maxEndings || !slices.Equal(earlier, kept) {
+		if list, all = list.with(e, format), append(all, e); len(list) > maxEndings || !slices.Equal(earlier, kept) {
 			t.Fatalf("the list has %d endings, or a reader's copy has changed", len(list))
 		}
 	}
