@@ -12,7 +12,7 @@ The seeds from 180.5 billion now draw meters that are built in other ways, and h
 | Those of 0.6.0 | 500 | 88, and 4 more were drawn as invalid scenarios |
 | The gate for readings alone | The same 500 | 37, all with overhead |
 | With the losses added by the roots | Those, and 1,000 fresh ones | 0 |
-| After each later change of the rules or the draws | SWEEPS | 0 |
+| After each later change of the rules or the draws | 2,000 fresh ones, and 150 from 180 billion | 0 |
 
 The first draw had an `other_rise` of 4 kW, and only 9 of 100 seeds failed: two rises hid most errors. It is now 1 or 3 kW.
 
@@ -22,6 +22,7 @@ Ten fresh days of `metered-day` were played in the simulator, under 0.6.0 and un
 That meter is polled, gives true means and has no overhead, so none of the new terms applies to it. The days were not played on real processes.
 
 The cost falls on a meter that includes the nodes and is scraped. While jobs swing, its load is often `other_most`. After a step of the nodes it is blind for some seconds longer, so the test of two readers takes 65 to 90 s, where it took 36.
+Its readings also count as 1.5 s older. A rack's load was 4.09 kW in a test that wants under 4, so that test now reads its PDU over Modbus.
 
 ## Choices
 
