@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -130,11 +131,13 @@ func (s *State) runsAsStray(name string) bool {
 	return i >= 0 && s.strays[name][i].Heard
 }
 
-// checkUnlimited refuses to switch nodes on that would never have room. One that may have no limit needs all that it can draw
+// checkUnlimited refuses to switch nodes on that have no room under the present limits. One that may have no limit needs all that it can draw
 // before it is powered, and shows a limit only afterwards. Meanwhile it would hold all others at their floors.
 func (s *State) checkUnlimited(returning []*Node) *Refusal {
-	var g growth
 	var names []string
+	var whole rise
+	var circuits []*Circuit // in the order of the nodes, so that every root refuses alike
+	rises := map[*Circuit]rise{}
 	for _, n := range returning {
 		if n.member() || s.Format() < Format7 || s.HasFloor(n.Name) { // what has a floor already may be running
 			continue
@@ -146,16 +149,39 @@ func (s *State) checkUnlimited(returning []*Node) *Refusal {
 		if entered.UnlimitedDraw() > n.reserveGoal() {
 			names = append(names, n.Name)
 		}
-		g.add(n.Circuit, rise{more: floorSums{needed: max(entered.UnlimitedDraw(), n.reserveGoal())}})
+		r := rise{more: floorSums{needed: max(entered.UnlimitedDraw(), n.reserveGoal())}}
+		whole = whole.with(r)
+		for c := range n.Circuit.Outward() {
+			if _, seen := rises[c]; !seen {
+				circuits = append(circuits, c)
+			}
+			rises[c] = rises[c].with(r)
+		}
 	}
 	if names == nil {
 		return nil
 	}
-	refusal := s.checkGrowth(g)
+	refusal := cmp.Or(s.checkRiseNow(nil, s.floors, whole), s.checkBaseGrowth(whole))
+	for _, c := range circuits {
+		refusal = cmp.Or(refusal, s.checkRiseNow(c, c.floors, rises[c]))
+	}
 	if refusal != nil {
 		refusal.Message += fmt.Sprintf(". Until they have shown limits, %s count at all that they can draw; switch on fewer at a time", hostlist.Brief(names))
 	}
 	return refusal
+}
+
+// checkRiseNow is for watts that are needed only while nodes boot, so no later limit counts. c is nil for the cap.
+func (s *State) checkRiseNow(c *Circuit, floors floorSums, r rise) *Refusal {
+	room := s.RoomUnder(c, Now)
+	switch need := s.unmetNeed(budget{limit: room.Beside(0), floorSums: floors}, r); {
+	case need == 0:
+		return nil
+	case c == nil:
+		return s.underFloors(room.Name, room.Limit, need, room.Loads)
+	default:
+		return room.refuseFloorsIn(c, need)
+	}
 }
 
 // rememberUnlimited keeps the figure of a machine that is said to be powered down. Names that are not registered give way if there are too many.

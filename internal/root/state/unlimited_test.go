@@ -120,6 +120,7 @@ func TestNodesAreNotSwitchedOnIfTheirRangesWouldNeverFit(t *testing.T) {
 		a.ask(Request{Kind: SetCap, Watts: 511*100 + most - 1}, "")
 		a.wantRefusal(Request{Kind: NodesOn, Nodes: "n001"}, UnderFloors, "n001 count at all that they can draw")
 		a.ask(Request{Kind: SetCap, Watts: 511*100 + most}, "")
+		a.Schedule.Limits = []NamedLimit{{Name: "next-week", Watts: 512 * 100, Times: Times{From: 7 * 24 * 3600, Until: 8 * 24 * 3600}}}
 		a.ask(Request{Kind: NodesOn, Nodes: "n001"}, "")
 	}
 }

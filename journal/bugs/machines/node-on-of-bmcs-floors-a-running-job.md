@@ -6,6 +6,6 @@
 
 **Cause.** The request was checked against floors, and then waited for room for the highest settings.
 
-**Fix.** It is checked against those too, under each limit and the base, and the refusal says why.
+**Fix.** It is checked against those too, under each present limit and the base, and the refusal says why. A first version counted later limits too, so one that was a week away refused a single node; an independent test by a model found that, and `next-weeks-limit-refuses-node-on` shows it.
 
 **Tests.** `TestNodesAreNotSwitchedOnIfTheirRangesWouldNeverFit`, and the script `node-on-of-bmcs-floors-a-running-job`.
