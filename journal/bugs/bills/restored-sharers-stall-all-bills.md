@@ -8,4 +8,6 @@
 
 **Fix.** The index of runs by their nodes lists the revived ones apart, so a question looks only at those on its nodes.
 
-**Tests.** `TestAQuestionLooksOnlyAtTheRevivedRunsOnItsNodes`; on real processes `restored-sharers-stall-all-bills`.
+**Tests.** `TestAQuestionLooksOnlyAtTheRevivedRunsOnItsNodes`. The script is `restored-sharers-stall-all-bills`.
+
+**Left.** That script still fails, in its one run on a crowded host. The bills settled, but each job had about 38 s of its 55 measured. The cause is not traced.
