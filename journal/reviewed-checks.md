@@ -22,6 +22,7 @@ Each review read the changed tests, checkers and promises of one area against 7d
 | No test of an agent passes a quarantine with a dead sensor, and `checkReserves` skips seeds with holds | Less is covered | Open |
 | The only test of the guard's `Slack` went with the field | That hid `new-guard-passes-idle-parts-to-an-old-agent` | See that script |
 | `TestWhichValuesCountAsNew` allows a sixteenth of a rise more | Slightly weaker | Accepted |
+| `TestARackIsHeldToOneFeedThoughTheLeaderDiesWithTheOther` reads its PDU over Modbus, and no longer from Prometheus | Its workload was changed after it failed. A scraped meter's margin is now larger, and gave 4.09 kW where it wants under 4. No test on real processes now scrapes a circuit's meter | A recorded cost; the margin is a [lead](leads/since-0.6.md) |
 | The meters' manual asks for a restart of the readers after a small repair | Weaker than "all returns to normal once the meter is well" | Open |
 | With shares, the bills' seeds accept a bill that is all gap. Their excuse for a restore covers whole bills, and shared time may be billed at 0 J | Weaker | BILLS1 |
 | No test of package `billing` runs format 6, and `TestARunThatKeepsChanging` changes every 10 s, and no longer 2 | Less is covered | BILLS2 |

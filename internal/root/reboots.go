@@ -48,7 +48,7 @@ func (r *Root) rootsVersion() wire.RootsVersion {
 func (r *Root) hasNewDoubt() bool {
 	s := r.state
 	rebooted := r.config.AfterReboot != nil && r.config.AfterReboot() && !r.isVouchedFor()
-	return rebooted && !s.IsSite && !s.CapUnnamed() && !s.Doubts.Has(state.DoubtLimits|state.DoubtDisks) && r.leadership.entryFormat() >= state.Format7
+	return rebooted && s.Created() && !s.IsSite && !s.CapUnnamed() && !s.Doubts.Has(state.DoubtLimits|state.DoubtDisks) && r.leadership.entryFormat() >= state.Format7
 }
 
 // turnsAway reports whether a leader must answer a manager as a follower would. The manager would otherwise show a cache that it had only just been given.

@@ -223,7 +223,10 @@ func (r *Root) applied() {
 // Lead implements consensus.Machine.
 func (r *Root) Lead(index uint64) {
 	r.aside.noteElection()
-	r.enqueue(task{then: func() { r.leadership, r.aside.elected = &leadership{root: r, index: index}, false }})
+	r.enqueue(task{then: func() {
+		r.leadership, r.aside.elected = &leadership{root: r, index: index}, false
+		r.weighReboot() // before any other entry, which would end consensus.Replica.AfterReboot
+	}})
 }
 
 // Follow implements consensus.Machine.
@@ -335,7 +338,7 @@ func (r *Root) step(now clock.Time) clock.Time {
 		s.create()
 		return clock.Never
 	}
-	r.weighReboot() // first, since any entry ends consensus.Replica.AfterReboot
+	r.weighReboot()
 	if r.leader == nil {
 		r.leader = newLeader(r, now)
 		r.leader.placer.Managers.Before = r.favour.Silences(now)

@@ -41,6 +41,8 @@ type leadership struct {
 	favouriteTicks  int    // ticks for which a follower has been the favourite
 	deferral
 	commitPace
+
+	hasDecided bool // a proposal of this term has been applied
 }
 
 // Propose implements Log.
@@ -94,7 +96,7 @@ func (r *Replica) apply(m *raftpb.Message) {
 		r.reach(Position{e.GetTerm(), e.GetIndex()})
 		r.growth += entryOverhead + len(e.GetData())
 		if proposal := proposalIn(e); proposal != nil {
-			r.rebooted = r.rebooted && !r.bar.before(r.applied)
+			r.rebooted, r.hasDecided = r.rebooted && !r.bar.before(r.applied), e.GetTerm() == r.leadTerm
 			r.machine.Apply(e.GetIndex(), proposal)
 		} else if data := e.GetData(); len(data) > 0 && data[0] == entryLineage && r.lineage == 0 {
 			r.lineage, r.helloDue = binary.BigEndian.Uint64(data[1:]), true

@@ -466,11 +466,14 @@ func TestOnlyAPowerCutCountsAsARebootOfAll(t *testing.T) {
 			}
 		}
 		w.bootAfterPowerCut(w.hosts...)
-		w.settle()
+		w.await("leader", 10*time.Second, func() bool { leader, _ := w.roles(); return leader != nil })
 		if leader, _ := w.roles(); !leader.run.AfterReboot() {
 			w.failf("the first leader after a power cut does not know of it")
 		}
-		w.settle()
+		w.progress(time.Second)
+		if leader, _ := w.roles(); leader.run.AfterReboot() {
+			w.failf("the leader would weigh the power cut again, on its followers' late word")
+		}
 		w.run(time.Second)
 		for _, h := range w.hosts {
 			if h.run.AfterReboot() {

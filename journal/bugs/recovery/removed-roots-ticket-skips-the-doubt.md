@@ -9,3 +9,5 @@
 **Cost.** One byte in a hello. A removed root whose process never stopped still counts as a root at work.
 
 **Test.** `TestOnlyAPowerCutCountsAsARebootOfAll`, and both scripts. No Go test has the leader with an old ticket.
+
+**What went wrong first.** Followers apply an entry up to 250 ms after their leader, so their hellos still had the flag when it had applied a `confirm`, and it doubted again. A test of long reads failed once for that. A leader now ignores them once a proposal of its term is applied.
