@@ -6,7 +6,8 @@ None of these has a script. They come from the authors of the fixes, and from in
 
 | Suspicion | Evidence |
 |---|---|
-| A hold that is set after a later limit was called enforced can break that limit | Read |
+| With "idle quarantines" forced on, mixed seeds 100000003232 and 100000003337 lend about 220 W of a reserve, and 100000000129 once passed a restored site's cap by 237 W | 3 of 350 fail; not traced. The reserve's check leaves out sites, named limits and holds |
+| Moves with no pause of half a second can hide a fall of the wants from a ramp | Read |
 | `ramp set` is called enforced over quarantined devices | Seen |
 | A device that was stuck above its range counts at that draw while it is overdrawn, but only at its highest setting in the quarantine that follows | Read |
 | A guard that only watches counts without its `Boost` after the switch to format 7, until its next announcement | Read |
@@ -35,6 +36,10 @@ None of these has a script. They come from the authors of the fixes, and from in
 
 | Suspicion | Evidence |
 |---|---|
+| After two or three restores in a row, billing seeds 980000030, 042, 070, 163 and 234 are short by more than their gaps. A neighbour's fraction may be frozen in a kept record | 5 of 260 |
+| `old-job-keeps-its-old-share` has a fix and a unit test, but the script takes 11 minutes and was not run again | Not tried |
+| `shrunk-at-once-pays-until-list` once failed on a busy host | Not traced |
+| `job end` after a restore bills until the call, with no gap | Read |
 | A job whose start no log or file kept through a restore cannot be dated back into other jobs' records, and that time has no gap | The seeds excuse it |
 | After a restore, the neighbour of a job whose end is guessed pays only its share, with no gap | Read |
 | A new Kubernetes connector with no replay misses a pod that both began and went unseen | Read |
@@ -53,4 +58,7 @@ None of these has a script. They come from the authors of the fixes, and from in
 
 ## What no seed covers
 
-The doubt after a reboot of all roots (`reboots.go`), the proofs of limits, and the real Redfish driver inside a cluster have only tests and scripts. Far fewer than 30,000 fresh seeds of sites have been played on the halls' credits.
+The doubt after a reboot of all roots (`reboots.go`), the proofs of limits, and the real Redfish driver inside a cluster have only tests and scripts.
+
+Sweeps were small, and ran before the last changes: about 5,000 seeds of sites with loads, 3,000 of meters, 300 of bills and 4,500 of the Redfish driver. The bills' new checks were written after their fixes.
+`site-day`, 10,000 metered circuits and the removals of the new rules were not run.

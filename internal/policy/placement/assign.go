@@ -98,8 +98,8 @@ func (p *Placer) review(now clock.Time, e *Enclave, from *manager) *manager {
 		return nil
 	}
 	if from.hello.Retires {
-		if others := ms.candidates(from); len(others) > 0 {
-			return others[0]
+		if to := ms.heir(from); to != nil {
+			return to
 		}
 	}
 	if to := ms.idlerForUnheard(e, from); to != nil {

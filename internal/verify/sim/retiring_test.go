@@ -1,8 +1,11 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
+
+	"wattlease/internal/protocol/wire"
 )
 
 // retire stops a manager as its daemon does, and returns how long that took.
@@ -29,6 +32,22 @@ func TestAManagerThatIsStoppedCostsNoLeaseOnSlowStorage(t *testing.T) {
 			t.Errorf("it ended after %.2f s, before its successor can have been saved", took)
 		}
 	})
+}
+
+func TestAManagerThatIsStoppedLeavesNothingToOneThatMissesTheNodes(t *testing.T) {
+	s := newScript(t, 3, 4000)
+	s.killAll(processesOf(s.managers[2:]))
+	sound, cutOff := s.managers[0].self(), s.managers[1].self()
+	s.lose(func(from, to *process, _ wire.Message) bool {
+		return from == cutOff && !slices.Contains(processesOf(s.roots), to)
+	})
+	s.wait(20 * time.Second)
+	for _, r := range s.roots {
+		r.syncTime = time.Second
+	}
+	if took := s.retire(sound); took > 0.2 {
+		t.Errorf("it handed over for %.2f s", took)
+	}
 }
 
 func TestAManagerThatIsStoppedWaitsForNoSuccessorInVain(t *testing.T) {
