@@ -47,3 +47,4 @@
 - [A BMC node that heard no cut made a lowering late](deaf-bmc-delays-a-lowering.md)
 - [Floors rose into the room of a limit that was saved for later](floors-rise-past-a-later-limit.md)
 - [A takeover on slow storage dropped its nodes (open for a manager that dies)](takeover-on-slow-storage.md)
+- [A manager that was restarted left its nodes to one that could not reach them](restart-hands-nodes-to-a-cut-off-manager.md)

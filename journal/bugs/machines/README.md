@@ -129,3 +129,8 @@
 - [After a restore, sound BMC nodes were called unservable](restore-calls-sound-bmcs-unservable.md)
 - [An unheard BMC shifted the reported draw down](unheard-bmc-shifts-the-draw-down.md)
 - [A waiting floor starved a quarantine's test](waiting-floor-starves-a-quarantines-test.md)
+- [A test held a job with dips down for good](job-with-dips-is-held-by-a-test-for-good.md)
+- [A new guard passed idle parts to an old agent](new-guard-passes-idle-parts-to-an-old-agent.md)
+- [The preview of `node add` hid that BMC nodes would floor a running job](node-add-of-bmcs-floors-a-running-job.md)
+- [Under a raised floor a sound node passed only partly](raised-floor-passes-only-partly.md)
+- [An upgrade forgot that a guard is in a pod](upgrade-forgets-that-a-guard-is-in-a-pod.md)
