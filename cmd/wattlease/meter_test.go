@@ -145,7 +145,8 @@ func TestARackIsHeldToOneFeedThoughTheLeaderDiesWithTheOther(t *testing.T) {
 	s.run(0, words("why", "n81"), "its one feed carries 26kW")
 	reader.await("feeds are lost.*circuits=rack.*feed b")
 	volts.Store(230)
-	awaitRack("the feed is back", metered)
+	awaitRack("the feed is back", func(rack api.Circuit) bool { return rack.AloneW == 0 && rack.SettingW > int64(alone) })
+	awaitRack("the load has eased, which takes 30 s if the swing has raised it", metered)
 
 	reader.signal(syscall.SIGKILL)
 	awaitRack("the fallbacks count", func(rack api.Circuit) bool { return rack.CeilingW == int64(alone-6*power.Kilowatt) })
