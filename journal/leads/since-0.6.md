@@ -48,6 +48,7 @@ None of these has a script. They come from the authors of the fixes, and from in
 
 | Suspicion | Evidence |
 |---|---|
+| A steady rack whose meter is scraped counts 3.5 to 4.1 kW for 2 kW of other loads. In one run of five, a rack's load takes 50 s to ease after its feed is back | Seen in tests |
 | With syncs of 0.7 s, restarting both managers at once can cost leases. Raising the floors of `bmc` nodes under a ramp costs 10 to 30 kW | Seen, on 0.6.0 too |
 | Racks' meters with `sample: 5s` counted 6.4 kW after a leader's death, where 0.6.0 counted 3.5 | One run |
 | 92 of 800 seeds from 140000005000 miss `reuse`. Seed 480000001130 misses it by 393 W with no quarantine, and 460000000398 with a node on trial | Not traced |
