@@ -82,7 +82,11 @@ func (t *teller) run(ctx context.Context, listed func([]api.Job)) {
 				if !t.tell(ctx, id) {
 					sleep(ctx, retryAfter)
 				}
-				time.AfterFunc(time.Until(next), func() { t.queue.Done(id) })
+				if wait := time.Until(next); wait > 0 {
+					time.AfterFunc(wait, func() { t.queue.Done(id) })
+				} else { // under synctest, timers that are already due can crash the race detector
+					t.queue.Done(id)
+				}
 			}
 		})
 	}

@@ -37,3 +37,4 @@
 - [A metered scenario began before its first cut had settled](metered-time-zero.md)
 - [A seed told removed roots to create a cluster](seed-tells-removed-roots-to-create.md)
 - [The lab fell behind 20,736 nodes, and its meter then lied](lab-fell-behind-a-campus.md)
+- [The connector's tests crashed once in the Go runtime](due-timers-crash-the-race-detector.md)
