@@ -75,7 +75,7 @@ type leader struct {
 func newLeader(r *Root, now clock.Time) *leader {
 	l := &leader{
 		root: r, state: r.state, fence: r.state.FenceAt(r.leadership.index), byName: map[string]*enclave{},
-		elected: now, passed: now, due: now, inspected: now, agents: r.agents, placer: placement.Placer{Out: r.out}, bills: newBills(r, now),
+		elected: now, passed: now, due: now, inspected: now, agents: r.agents, placer: placement.Placer{Out: r.out, Knock: r.config.Knock}, bills: newBills(r, now),
 	}
 	l.books = offers.Open(now, l.state, l.fence, r.offersOutbox())
 	l.cap.Limit = l.books.Cap()
@@ -163,7 +163,7 @@ func (l *leader) receive(now clock.Time, from netip.AddrPort, m wire.Message) {
 	case *wire.Summary:
 		if e := l.served(m.Tenure); e != nil {
 			e.receiveSummary(now, from, m)
-		} else if !l.state.FenceAt(l.state.Revision).Less(m.Fence) {
+		} else if !l.state.FenceAt(l.state.Revision).Less(m.Fence) && !l.awaitsSuccessor(now, m.Enclave) {
 			// A replica that no longer leads may not know a newer tenure, but one that
 			// it knows to have ended has ended.
 			l.root.out.Send(from, &wire.Revoke{Tenure: m.Tenure})
@@ -222,6 +222,13 @@ func (l *leader) welcome(now clock.Time, from netip.AddrPort, m *wire.Hello, bil
 		Session: m.Session, Leader: l.fence, Stamp: now, Beat: m.Beat, Saved: wire.Commit(l.root.log.Committed()), Wall: uint64(wall.Until),
 		Millis: bills.Now, Alert: l.placer.Alert(), Relieves: l.placer.Relieves(m), TestLength: l.placer.Managers.AnyOverdue(), Misdated: l.misdated,
 	})
+}
+
+// awaitsSuccessor reports whether an enclave's new manager has yet to hear any of its nodes. The last is not told of its end meanwhile, and so renews
+// them until they are called. That is as safe as a lost Revoke: it gets no more confirmations, and the successor counts all that it may grant.
+func (l *leader) awaitsSuccessor(now clock.Time, name string) bool {
+	e := l.byName[name]
+	return e != nil && e.answering() == 0 && now.Sub(cmp.Or(e.tenure.offered, now)) < lease.NodeTerm
 }
 
 func (l *leader) served(t wire.Tenure) *enclave {

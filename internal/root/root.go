@@ -98,6 +98,9 @@ type Config struct {
 	AfterReboot  func() bool
 	RootsVersion func() wire.RootsVersion
 
+	// Knock, if set, lets a leader learn at once that a manager's process has ended.
+	Knock placement.Knock
+
 	// AnyDiskLow, if set, reports whether some root's disk is nearly full.
 	AnyDiskLow func() bool
 
@@ -305,7 +308,7 @@ func (r *Root) Receive(now clock.Time, from netip.AddrPort, m wire.Message) {
 
 // hearHello does what every replica does for a manager's heartbeat, and answers for one that does not lead it.
 func (r *Root) hearHello(now clock.Time, from netip.AddrPort, hello *wire.Hello) {
-	r.favour.Hear(now, hello)
+	r.favour.Hear(now, from, hello)
 	r.billClock.reached = max(r.billClock.reached, hello.Millis)
 	r.log.Remind(consensus.Commit(hello.Saved)) // or roots that were rolled back could elect a log without a saved lowering
 	if r.leader == nil || r.turnsAway(hello) {

@@ -1,7 +1,7 @@
 // Package placement decides which manager serves which enclave. It is policy alone: it returns assignments, which
 // the leader commits under new fences. A wrong one costs time, and cannot break the cap.
 //
-// Start with Placer.Assign. It acts on what managers.go, health.go, unserved.go, survey.go and rescue.go find.
+// Start with Placer.Assign. It acts on what managers.go, knocks.go, health.go, unserved.go, survey.go and rescue.go find.
 package placement
 
 import (
@@ -36,6 +36,7 @@ const (
 // Placer lasts for as long as its root leads.
 type Placer struct {
 	Out      wire.Outbox // for surveys
+	Knock    Knock       // nil for none
 	Enclaves []*Enclave  // all that there are, in the order in which they are reviewed
 	Managers Managers
 
@@ -62,6 +63,7 @@ func (p *Placer) Assign(now clock.Time) (assignments []Assignment) {
 	}
 	p.reviewed, p.surveysInReview = now, 0
 	p.Managers.refresh(now, p.Enclaves)
+	p.knock()
 	p.missing = slices.ContainsFunc(p.Enclaves, p.Managers.missesManager)
 	for _, e := range p.Enclaves {
 		from := e.manager
@@ -73,7 +75,7 @@ func (p *Placer) Assign(now clock.Time) (assignments []Assignment) {
 			from.carry(-e.weight())
 		}
 		to.carry(e.weight())
-		to.busyUntil = p.Managers.Time.Add(strainedTakeover)
+		p.Managers.occupy(to)
 		e.tenure.successor = to
 		assignments = append(assignments, Assignment{Enclave: e.status.Name, Manager: to.Session})
 	}
@@ -194,7 +196,7 @@ func (p *Placer) winner(now clock.Time, e *Enclave, s *survey) (best *manager) {
 // relieves reports whether a move would take an enclave from a slow manager, or even the load.
 func (p *Placer) relieves(now clock.Time, e *Enclave, from, to *manager) bool {
 	fromLoad, toLoad := loads(from, to)
-	idle := toLoad*2 <= fromLoad && p.Managers.Time >= to.busyUntil
+	idle := toLoad*2 <= fromLoad && p.Managers.Time >= to.process.busyUntil
 	if !p.Managers.pastProbation(to) || p.Managers.allStrained && !idle { // no other can help then
 		return false
 	}

@@ -1,6 +1,8 @@
 package placement
 
 import (
+	"maps"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -14,7 +16,8 @@ const voteLasts = 200 * time.Millisecond
 // Favour counts the managers that have found no root clearly quicker to reach than this one.
 // The replicas compare their counts, and a leader hands over to a follower that has far more.
 type Favour struct {
-	votes   map[uint32]vote // by manager, so that a dead run's late heartbeats do not count it twice
+	votes   map[uint32]vote           // by manager, so that a dead run's late heartbeats do not count it twice
+	seen    map[wire.Session]sighting // of every loop
 	total   int
 	pace    time.Duration
 	paces   []time.Duration // scratch space
@@ -32,13 +35,19 @@ type vote struct {
 	unled clock.Time // when it first named that one
 }
 
+// sighting is where and when a run was last heard.
+type sighting struct {
+	addr netip.AddrPort
+	at   clock.Time
+}
+
 // Hear takes in a heartbeat. A manager has one vote, however many loops it has.
-func (f *Favour) Hear(now clock.Time, h *wire.Hello) {
-	if h.Loop != 0 {
-		return
-	}
+func (f *Favour) Hear(now clock.Time, from netip.AddrPort, h *wire.Hello) {
 	if f.votes == nil {
-		f.votes = map[uint32]vote{}
+		f.votes, f.seen = map[uint32]vote{}, map[wire.Session]sighting{}
+	}
+	if f.seen[h.Session] = (sighting{from, now}); h.Loop != 0 {
+		return
 	}
 	if last := f.votes[h.Manager]; last.run != h.Run || last.beat < h.Number {
 		if last.run != h.Run || last.stamp != h.Stamp {
@@ -54,6 +63,7 @@ func (f *Favour) Count(now clock.Time) int {
 		return f.total
 	}
 	f.counted, f.total, f.paces = now, 0, f.paces[:0]
+	maps.DeleteFunc(f.seen, func(_ wire.Session, s sighting) bool { return now.Sub(s.at) > unlistedAfter })
 	for id, v := range f.votes {
 		if now.Sub(v.at) <= maxSuspicion {
 			f.paces = append(f.paces, v.pace)
@@ -75,10 +85,11 @@ func (f *Favour) Count(now clock.Time) int {
 // UsualPace returns the median pace of the managers that this root has lately heard, as of the last Count.
 func (f *Favour) UsualPace() time.Duration { return f.pace }
 
-// Silences says for how long each manager had been silent when a root took office.
+// Silences says for how long each manager had been silent when a root took office, and where it was last heard.
 type Silences struct {
 	unheard time.Duration // one that the root has not heard lately
 	heard   map[uint32]time.Duration
+	seen    map[wire.Session]sighting
 }
 
 func (s Silences) of(manager uint32) time.Duration {
@@ -90,7 +101,7 @@ func (s Silences) of(manager uint32) time.Duration {
 
 // Silences counts from when most managers had lost their leader, since a live one then calls on every root.
 func (f *Favour) Silences(now clock.Time) Silences {
-	s := Silences{heard: map[uint32]time.Duration{}}
+	s := Silences{heard: map[uint32]time.Duration{}, seen: maps.Clone(f.seen)}
 	var unled []time.Duration
 	for id, v := range f.votes {
 		if age := now.Sub(v.at); age <= maxSuspicion {

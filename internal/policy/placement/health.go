@@ -48,12 +48,20 @@ func (ms *Managers) AnyOverdue() bool { return ms.anyOverdue }
 // usual returns the figure that a third of the managers match or beat. With the best as the
 // measure, one quick manager could be left with the whole machine.
 func (ms *Managers) usual(figure func(*manager) time.Duration) time.Duration {
-	var figures []time.Duration
-	for _, m := range ms.list {
-		if m.up {
-			figures = append(figures, figure(m))
+	var figures, ofLoops []time.Duration
+	for _, p := range ms.processes {
+		ofLoops = ofLoops[:0]
+		for _, m := range p.loopsUp {
+			ofLoops = append(ofLoops, figure(m))
+		}
+		if len(ofLoops) > 0 {
+			figures = append(figures, bestThird(ofLoops))
 		}
 	}
+	return bestThird(figures)
+}
+
+func bestThird(figures []time.Duration) time.Duration {
 	if len(figures) == 0 {
 		return 0
 	}
@@ -64,21 +72,24 @@ func (ms *Managers) usual(figure func(*manager) time.Duration) time.Duration {
 // judgeStrain finds out whether all managers are short of CPU, or over a quarter of them and at least three. Which
 // of them lags then changes from second to second, and a takeover is only more work, which may outlast the leases.
 func (ms *Managers) judgeStrain() {
-	var up, strained int
-	for _, m := range ms.list {
-		if m.up {
-			up++
+	var up, strained, loops int
+	for _, p := range ms.processes {
+		if len(p.loopsUp) == 0 {
+			continue
 		}
-		if m.up && ms.Time < m.strainedUntil {
+		up, loops = up+1, loops+len(p.loopsUp)
+		if slices.ContainsFunc(p.loopsUp, ms.strained) {
 			strained++
 		}
 	}
-	ms.allStrained = strained > max(up/4, 2) || strained == up && up > 1
+	ms.allStrained = strained > max(up/4, 2) || strained == up && loops > 1
 }
+
+func (ms *Managers) strained(m *manager) bool { return ms.Time < m.strainedUntil }
 
 // strainedLikeAll reports whether that is reason enough for a manager to miss nodes. A survey's pings could then take a quarter of its time.
 func (ms *Managers) strainedLikeAll(m *manager) bool {
-	return ms.allStrained && ms.Time < m.strainedUntil
+	return ms.allStrained && ms.strained(m)
 }
 
 // judge brings a manager's health up to date.
@@ -130,7 +141,27 @@ func (ms *Managers) candidates(from *manager) (others []*manager) {
 		}
 	}
 	slices.SortStableFunc(others, func(a, b *manager) int {
-		return cmp.Or(ms.risk(a)-ms.risk(b), byIndependence(from, a, b), byLoad(a, b))
+		return cmp.Or(ms.risk(a)-ms.risk(b), byIndependence(from, a, b), ms.byTakeovers(a, b), byLoad(a, b))
 	})
 	return others
+}
+
+// byTakeovers puts first the manager that is soonest done with those that it has been given, while all are short of CPU.
+// The idlest would otherwise get all of a dead manager's enclaves, and rescue them one after another on its share of a core.
+func (ms *Managers) byTakeovers(a, b *manager) int {
+	if !ms.allStrained {
+		return 0
+	}
+	return cmp.Compare(ms.freeAt(a), ms.freeAt(b))
+}
+
+func (ms *Managers) freeAt(m *manager) clock.Time { return max(m.process.busyUntil, ms.Time) }
+
+// occupy notes that a manager has been given an enclave. Takeovers add up only while all are short of CPU.
+func (ms *Managers) occupy(m *manager) {
+	begins := ms.Time
+	if ms.allStrained {
+		begins = ms.freeAt(m)
+	}
+	m.process.busyUntil = begins.Add(strainedTakeover)
 }

@@ -11,10 +11,30 @@ import (
 
 // A manager with many nodes has several loops, which fail together. So the load is evened among processes first, and
 // then among each one's loops. Otherwise a process would get more nodes for having more loops, and more loops for those nodes.
+// Likewise, a process counts once in what is usual. Or one that is slow would outvote the sound ones.
 
 // process is what a manager's loops share.
 type process struct {
-	load int // nodes
+	load      int        // nodes
+	loopsUp   []*manager // as of the last refresh
+	busyUntil clock.Time // with its takeovers, if all are short of CPU
+}
+
+// groupLoops lists the processes, and the loops of each that are up.
+func (ms *Managers) groupLoops() {
+	for _, m := range ms.list {
+		m.process.loopsUp = m.process.loopsUp[:0]
+	}
+	ms.processes = ms.processes[:0]
+	for _, m := range ms.list {
+		p := m.process
+		if !slices.Contains(ms.processes, p) {
+			ms.processes = append(ms.processes, p)
+		}
+		if m.up {
+			p.loopsUp = append(p.loopsUp, m)
+		}
+	}
 }
 
 func (ms *Managers) processOf(h *wire.Hello) *process {

@@ -42,8 +42,10 @@ type Managers struct {
 	sinceFirst clock.Listening
 	// Before has what the leader found of the managers' silence while it followed.
 	Before Silences
+	knocks knocks
 
 	list          []*manager // in order of first hearing
+	processes     []*process // of those, as of the last refresh
 	bySession     map[wire.Session]*manager
 	usualLag      time.Duration // see usual
 	slowestPace   time.Duration
@@ -71,7 +73,6 @@ type manager struct {
 	unserved  int           // of those nodes
 	gap       time.Duration // the longest lately between two of its echoes, on the leader's own clock
 	arrived   clock.Time    // when the last came, on that clock
-	busyUntil clock.Time    // with its last takeover, if all are short of CPU
 	health
 
 	hello wire.Hello // its last heartbeat
@@ -91,6 +92,7 @@ func (ms *Managers) Hear(now clock.Time, from netip.AddrPort, h *wire.Hello, lea
 		return
 	}
 	ms.AdvanceUpTo(now, ms.listeningStep())
+	ms.knocks.hearEcho(h.Session, h.Stamp)
 	// A manager that is back after much longer was really gone, and no wait would have kept it.
 	if m.suspected && ms.Since(m.heard) < ms.suspicion()+maxSuspicion {
 		ms.longSuspicion, ms.lastMistake = min(2*ms.suspicion(), ms.longestSuspicion()), ms.Time
@@ -144,7 +146,10 @@ func (ms *Managers) longestSuspicion() time.Duration {
 
 // hasFallenSilent gives a manager that is short of CPU a few of its own long turns, if those are longer than the usual wait.
 func (ms *Managers) hasFallenSilent(m *manager) bool {
-	withinItsTurns := ms.Time < m.strainedUntil && ms.Since(m.heard) <= max(min(gapsToSuspect*m.gap, gappySuspicion), suspicionUnder(m.hello.Pace))
+	if ms.knocks.hasEnded(m.Session) && ms.Since(m.heard) > knockAfter {
+		return true
+	}
+	withinItsTurns := ms.strained(m) && ms.Since(m.heard) <= max(min(gapsToSuspect*m.gap, gappySuspicion), suspicionUnder(m.hello.Pace))
 	return ms.silent(m.heard) && !withinItsTurns
 }
 
@@ -210,20 +215,23 @@ func (ms *Managers) refresh(now clock.Time, enclaves []*Enclave) {
 			t.lag = m.lag
 		}
 	}
+	ms.groupLoops()
 	ms.usualLag = ms.usual(func(m *manager) time.Duration { return m.lag })
 	ms.usualGap = ms.usual(func(m *manager) time.Duration { return m.gap })
 	ms.judgeStrain()
 	usualDelay := ms.usual((*manager).delay)
 	ms.leastUnserved = 1
-	up := 0
 	for _, m := range ms.list {
 		if ms.judge(m, usualDelay); m.up {
-			up++
 			ms.leastUnserved = min(ms.leastUnserved, float64(m.unserved)/float64(max(m.load, 1)))
 		}
 	}
 	ms.anyOverdue = slices.ContainsFunc(ms.list, func(m *manager) bool { return m.up && m.overdue > 0 && m.hello.Pace == 0 })
-	ms.mostAreUp = 3*up >= 2*max(len(ms.list), len(ms.Before.heard))
+	up := 0
+	for _, p := range ms.processes {
+		up += min(len(p.loopsUp), 1)
+	}
+	ms.mostAreUp = 3*up >= 2*max(len(ms.processes), len(ms.Before.heard))
 }
 
 // lacksManager reports whether an enclave needs another manager than m, which is nil if the leader has not heard it.
@@ -235,6 +243,9 @@ func (ms *Managers) lacksManager(e *Enclave, m *manager) bool {
 	// had one waits only for a few heartbeats, so that the first manager to be heard does not get them all.
 	silence, settled := ms.sinceFirst.Since(0)-clock.MaxListeningStep, ms.Since(0) > 2*clock.MaxListeningStep
 	if settled && ms.mostAreUp {
+		if ms.knocks.hasEnded(e.status.Manager) {
+			return true
+		}
 		silence += ms.Before.of(e.status.Manager.Manager)
 	}
 	return silence > max(ms.suspicion(), suspicionUnder(ms.slowestPace)) || ms.silent(0) || !e.status.Assigned && settled

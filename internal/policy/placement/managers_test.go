@@ -74,7 +74,7 @@ func TestALeaderWithLongTurnsFindsADeadManagerWithinASecond(t *testing.T) {
 func TestTheUsualPaceIsThatOfMostManagersThatAreHeard(t *testing.T) {
 	var f Favour
 	for id, pace := range []time.Duration{0, 300, 500} {
-		f.Hear(1e9, &wire.Hello{Session: wire.Session{Manager: uint32(id), Run: 1}, Pace: pace})
+		f.Hear(1e9, netip.AddrPort{}, &wire.Hello{Session: wire.Session{Manager: uint32(id), Run: 1}, Pace: pace})
 	}
 	if f.Count(1e9); f.UsualPace() != 300 {
 		t.Errorf("it is %v", f.UsualPace())
@@ -115,7 +115,7 @@ func TestANewLeaderCountsTheSilenceThatItHeardAsAFollower(t *testing.T) {
 				stamp = now
 			}
 			for id := range uint32(4) {
-				f.Hear(now, hello(id, stamp))
+				f.Hear(now, netip.AddrPort{}, hello(id, stamp))
 			}
 		}
 		ms := Managers{Before: f.Silences(now)}

@@ -79,10 +79,16 @@ func (s *Server) breathe(now clock.Time) {
 // post has the loop run f, unless the root stops first.
 func (s *Server) post(f func()) { _ = s.loop.Post(s.ctx, f) }
 
-// send is the only way out for a datagram. A rehearsal has the real cluster's keys, so it sends none.
+// send and knock are the only ways out for a datagram. A rehearsal has the real cluster's keys, so it sends none.
 func (s *Server) send(to netip.AddrPort, m wire.Message) {
 	if !s.rehearsal.Load() {
 		s.loop.Send(to, m)
+	}
+}
+
+func (s *Server) knock(to netip.AddrPort, m wire.Message, refused func(clock.Time)) {
+	if !s.rehearsal.Load() {
+		s.loop.Knock(to, m, refused)
 	}
 }
 
