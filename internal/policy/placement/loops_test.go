@@ -48,3 +48,20 @@ func TestOperatorsSeeOneManagerForAllItsLoops(t *testing.T) {
 		t.Errorf("they see %+v", all)
 	}
 }
+
+func TestAStarvedProcessIsSlowHoweverManyLoopsItHas(t *testing.T) {
+	ms := twoProcesses(0, 0, 0, 0)
+	for now := clock.Time(time.Second); now < clock.Time(2*time.Second); now = now.Add(40 * time.Millisecond) {
+		for _, m := range ms.list {
+			h := m.hello
+			if h.Stamp = now; h.Manager == 1 {
+				h.Pace, h.Lag = lease.NodeRenewal, 100*time.Millisecond
+			}
+			ms.Hear(now, netip.AddrPort{}, &h, lease.Fence{})
+		}
+		ms.refresh(now, nil)
+	}
+	if all := ms.Describe(ms.Advanced); !all[0].Slow || all[1].Slow {
+		t.Errorf("operators see %+v", all)
+	}
+}

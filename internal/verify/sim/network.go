@@ -20,6 +20,8 @@ type network struct {
 	decoders []*wire.Decoder // spare; a suspended step keeps one
 	packets  []*packet       // spare
 
+	refuses func(*process) bool // says whose port refuses a knock; nil if none does, as when machines are lost with their processes
+
 	agentDatagrams int // sent to or by agents
 }
 
@@ -114,6 +116,15 @@ func (w *world) send(from *process, dest netip.AddrPort, m wire.Message) {
 		w.carry(from, to, m, w.buffer, consensus.Message{})
 	}
 }
+
+// knock implements placement.Knock.
+func (r *rootProcess) knock(to netip.AddrPort, _ wire.Message, refused func(clock.Time)) {
+	if w, life := r.w, r.life; w.refuses != nil && w.refuses(w.processAt(to)) {
+		w.after(2*w.latency, func() { replicaLinks{r}.postInLife(life, func() { refused(r.now()) }) })
+	}
+}
+
+func hasEnded(p *process) bool { return p == nil || !p.up }
 
 // carry loses a message or sends its copies on their way, as the rules that match it decide.
 // A message of the lease protocol comes as m and data, and one between replicas as peer.

@@ -76,7 +76,7 @@ func (r *rootProcess) boot() {
 	}
 	var err error
 	if r.replica, err = consensus.New(config, r.disk, replicaLinks{r}, replicaLinks{r}); err == nil {
-		own := root.Config{Genesis: func() state.Genesis { return w.genesis }, Time: r.replica.Time, Date: r.date, Site: siteRoots, Roots: w.rootSums, Helper: slowHelper{r}}
+		own := root.Config{Genesis: func() state.Genesis { return w.genesis }, Time: r.replica.Time, Date: r.date, Site: siteRoots, Roots: w.rootSums, Helper: slowHelper{r}, Knock: r.knock}
 		if r.equip != nil {
 			r.equip(&own)
 		}

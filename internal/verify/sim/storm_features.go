@@ -23,6 +23,7 @@ var features = []feature{
 	{name: "jobs with ranges", oneIn: 4, begin: (*storm).startJobsWithRanges, settle: (*storm).endRangesInHalls},
 	{name: "leaving halls", oneIn: 2, siteEvents: []siteFault{(*siteStorm).leaveAndRejoin, (*siteStorm).leaveAndRejoin, (*siteStorm).leaveByForce}},
 	{name: "gpu", oneIn: 6, layout: withUsualDevice("gpu")},
+	{name: "closed ports", oneIn: 3, prepare: (*storm).refuseKnocks},
 }
 
 func drawCircuits(w *world, l *layout) { l.genesis.Circuits = w.drawWiring(l, len(l.nodes)-1) }
@@ -34,6 +35,12 @@ func drawOneMoreRoot(_ *world, l *layout) { l.roots++ }
 func (s *storm) allowForCircuits() { s.wired = true }
 
 func (s *storm) allowForHolds() { s.holding = true }
+
+// refuseKnocks has the ports of dead processes refuse them, and sometimes a firewall those of one manager that runs.
+func (s *storm) refuseKnocks() {
+	walled := pick(s.world, nil, nil, s.managers[0].self())
+	s.refuses = func(p *process) bool { return hasEnded(p) || p == walled }
+}
 
 func (s *storm) keepResizing() {
 	s.resizing = true
