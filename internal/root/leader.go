@@ -163,7 +163,7 @@ func (l *leader) receive(now clock.Time, from netip.AddrPort, m wire.Message) {
 	case *wire.Summary:
 		if e := l.served(m.Tenure); e != nil {
 			e.receiveSummary(now, from, m)
-		} else if !l.state.FenceAt(l.state.Revision).Less(m.Fence) && !l.awaitsSuccessor(now, m.Enclave) {
+		} else if !l.state.FenceAt(l.state.Revision).Less(m.Fence) && !l.awaitsSuccessor(now, m.Tenure) {
 			// A replica that no longer leads may not know a newer tenure, but one that
 			// it knows to have ended has ended.
 			l.root.out.Send(from, &wire.Revoke{Tenure: m.Tenure})
@@ -224,10 +224,13 @@ func (l *leader) welcome(now clock.Time, from netip.AddrPort, m *wire.Hello, bil
 	})
 }
 
-// awaitsSuccessor reports whether an enclave's new manager has yet to hear any of its nodes. The last is not told of its end meanwhile, and so renews
+// awaitsSuccessor reports whether the manager that follows a tenure has yet to hear any of its nodes. The last one is not told of its end meanwhile, and so renews
 // them until they are called. That is as safe as a lost Revoke: it gets no more confirmations, and the successor counts all that it may grant.
-func (l *leader) awaitsSuccessor(now clock.Time, name string) bool {
-	e := l.byName[name]
+func (l *leader) awaitsSuccessor(now clock.Time, ended wire.Tenure) bool {
+	if ended.Fence.Epoch != l.fence.Epoch { // restored roots hear of nodes only once their grants stop
+		return false
+	}
+	e := l.byName[ended.Enclave]
 	return e != nil && e.answering() == 0 && now.Sub(cmp.Or(e.tenure.offered, now)) < lease.NodeTerm
 }
 

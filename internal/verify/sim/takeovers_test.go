@@ -64,8 +64,8 @@ func TestAFirewallThatRefusesKnocksMovesNoEnclave(t *testing.T) {
 
 func TestOnBusyCoresADeadManagersEnclavesDoNotAllGoToTheIdlest(t *testing.T) {
 	s := busyScript(t)
-	s.restart(s.managerFor(s.node(1)))
-	s.wait(time.Second)
+	s.lasting(time.Second, s.managerFor(s.node(1)).down())
+	s.wait(1200 * time.Millisecond)
 	dead := s.managerFor(s.node(2))
 	var orphans []*node
 	for _, n := range s.world.nodes[:16] {
@@ -84,13 +84,13 @@ func TestOnBusyCoresADeadManagersEnclavesDoNotAllGoToTheIdlest(t *testing.T) {
 	}
 }
 
-// Each successor takes 2.4 s to get its roster, and the leases were half a second old by the takeover.
+// A manager is wrongly taken for dead, and no successor gets its roster for longer than a lease lasts.
 func TestADeposedManagerRenewsUntilItsSuccessorCalls(t *testing.T) {
 	s := newScript(t, 3, 4000)
 	old := s.managerFor(s.node(1))
-	s.lasting(2700*time.Millisecond, s.hold(traffic(nil, nil, wire.KindRoster)))
+	s.lasting(3600*time.Millisecond, s.hold(traffic(nil, nil, wire.KindRoster)))
 	s.lasting(500*time.Millisecond, old.pause())
 	s.replacing(s.node(1), old)
-	s.keepLeases(3 * time.Second)
+	s.keepLeases(4 * time.Second)
 	s.finish()
 }
