@@ -47,6 +47,7 @@ day; [docs/performance.md](../docs/performance.md) has the current ones.
 | | [overload](overload.md) | What gives way when CPU or network runs out? |
 | | [campus-overload](campus-overload.md) | Why did twelve halls lose their leases on too few cores? |
 | | [giving-way](giving-way.md) | Why did a takeover outlast the leases when CPU was short? |
+| | [quick-takeovers](quick-takeovers.md) | Why does a takeover on busy cores take most of a lease? |
 | | [upkeep](upkeep.md) | How do leases outlast a shortage of CPU? |
 | | [settling](settling.md) | When may a slow device's watts be reused, and who gets them first? |
 | | [slow-takeovers](slow-takeovers.md) | How does a slow device keep its lease when its manager fails and the offer keeps falling? |
