@@ -148,6 +148,8 @@ inline void Enclave::regroup(int now) {
 				n->lastJob = seconds(now - n->began), n->prior = n->want.is;
 			else
 				n->prior = max(n->prior, n->last.draw.is);
+			if (!device.kind->slow || now - n->began > 30000)
+				n->lastJob = 0, n->memory = {};
 			n->began = now, n->peak = 0, j.stirred = before->stirred = true;
 			moved.push_back(n);
 		}
@@ -252,8 +254,8 @@ inline void Enclave::step(int now, Node &n, bool moved) {
 		 {n.offset, {}},
 		 {r.draw, {}}},
 		{r.pinned.is, r.allPinned, squash(r.unsteady, 0.05f), squash(r.doubt, 0.02f), squash(r.error, 0.02f), squash(since, 3 * device.sample),
-		 squash(seconds(now - n.began), 3 * device.lap), moved ? 0 : clamp(seconds(r.at - n.began) / (device.window + 0.001f), 0, 1), float(moved), j.kind,
-		 1 / std::sqrt(float(j.members.size())), squash(n.lastJob, 15), squash(seconds(now - n.freed), 2 + device.lap), float(n.rank % 4 == 0), r.flag,
+		 squash(device.within(seconds(now - n.began)), 3 * device.lap), moved ? 0 : clamp(seconds(r.at - n.began) / (device.window + 0.001f), 0, 1), float(moved), j.kind,
+		 1 / std::sqrt(float(j.members.size())), squash(n.lastJob, 15), squash(device.within(seconds(now - n.freed)), 2 + device.lap), float(n.rank % 4 == 0), r.flag,
 		 float(r.bound.is > 0.995f)},
 		{r.pinned.id, r.pinned.id},
 		{&j.memory},
@@ -391,9 +393,9 @@ inline void Enclave::step(int now, Job &j) {
 		 {{0.25f * j.followed / (j.pushed + 0.05f)}, {}},
 		 {{all.is[toldGapApart]}, {}},
 		 {draw, {}}},
-		{all.is[toldPinned], fresh.is[toldPinned], freshPart, 1 / std::sqrt(size), j.kind, squash(age, 3 * device.lap), squash(since, device.sample),
-		 float(j.phase == resting), passed, float(scarce), outOfDip, 1 - squash(1 - y.even, 0.1f), inside, turn, squash(y.length, device.lap),
-		 squash(y.period, 3 * device.lap)},
+		{all.is[toldPinned], fresh.is[toldPinned], freshPart, 1 / std::sqrt(size), j.kind, squash(device.within(age), 3 * device.lap), squash(since, device.sample),
+		 float(j.phase == resting), passed, float(scarce), outOfDip, 1 - squash(1 - y.even, 0.1f), inside, turn, squash(device.within(y.length), device.lap),
+		 squash(device.within(y.period), 3 * device.lap)},
 		{all[toldPinned].id, fresh[toldPinned].id},
 		{&allMemories, &freshMemories},
 		{j.context, pasts, j.echo.shown},

@@ -13,6 +13,7 @@ struct Class {
 	std::string name;
 	int tick, cycle; // in milliseconds
 	float slight;	 // a change of a want that is not worth a write
+	float horizon;	 // the longest time, in seconds, that the networks are told of
 	bool slow;
 
 	int length;		  // of a lesson, in seconds
@@ -33,12 +34,12 @@ struct Class {
 
 // clang-format off
 inline const Class classes[] = {
-	{"quick",     10,  4000, 0.002, false, 24,  2, {0.5, 0.06, 3,   4  }, {0.12, 0.3, 0.3,  0.5 , 0.08}},
-	{"middling",  20,  4000, 0.004, false, 34,  3, {0.9, 0.1,  3,   3  }, {0.12, 0.4, 0.15, 0.55, 0.08}},
-	{"lagging",   50,  4000, 0.004, false, 45,  8, {0.4, 0.2,  8,   1  }, {0.35, 0.5, 0.12, 0.5 , 0.6 }},
-	{"slow",     100,  8000, 0.006, true,  75, 15, {1,   0.55, 6,   0.6}, {0.12, 0.45, 0.08, 0.5 , 0.25}},
-	{"sliding",  100,  8000, 0.012, true,  60, 15, {1,   0.2,  4,   0.1}, {0.12, 0.4, 0.08, 0.6 , 0.25}},
-	{"untimed",  100, 10000, 0.006, true,  90, 40, {0.5, 0,    0.3, 0.1}, {0.05, 0.3, 0.08, 0.5 , 0.08}},
+	{"quick",     10,  4000, 0.002, 15, false, 24,  2, {0.5, 0.06, 3,   4  }, {0.12, 0.3, 0.3,  0.5 , 0.08}},
+	{"middling",  20,  4000, 0.004, 15, false, 34,  3, {0.9, 0.1,  3,   3  }, {0.12, 0.4, 0.15, 0.55, 0.08}},
+	{"lagging",   50,  4000, 0.004, 25, false, 45,  8, {0.4, 0.2,  8,   1  }, {0.35, 0.5, 0.12, 0.5 , 0.6 }},
+	{"slow",     100,  8000, 0.006, 40, true,  75, 15, {1,   0.55, 6,   0.6}, {0.12, 0.45, 0.08, 0.5 , 0.25}},
+	{"sliding",  100,  8000, 0.012, 40, true,  60, 15, {1,   0.2,  4,   0.1}, {0.12, 0.4, 0.08, 0.6 , 0.25}},
+	{"untimed",  100, 10000, 0.006, 70, true,  90, 40, {0.5, 0,    0.3, 0.1}, {0.05, 0.3, 0.08, 0.5 , 0.08}},
 };
 // clang-format on
 

@@ -25,6 +25,8 @@ struct Timing {
 		std::copy_n(all, 6, traits);
 		lowest = m.lowest, beat = max(d.lap() / 12 + 1, 2) * kind->tick;
 	}
+
+	float within(float seconds) const { return clamp(seconds, -kind->horizon, kind->horizon); }
 };
 
 enum Phase { probing, running, resting };
@@ -81,7 +83,7 @@ struct Rhythm {
 			phase = -since, turn = length > 0 ? freed + d.write - length : 0;
 		else if (dips > 0)
 			phase = seconds(now - ended), turn = period > 0 ? period - freed : 0;
-		return {squash(phase, 2 * d.lap), squash(inside, d.sample), squash(turn, 2 * d.sample)};
+		return {squash(d.within(phase), 2 * d.lap), squash(d.within(inside), d.sample), squash(d.within(turn), 2 * d.sample)};
 	}
 };
 
@@ -103,7 +105,7 @@ struct Past {
 		followed = (1 - late) * followed + push * squash(moved, 0.03f), pushed = (1 - late) * pushed + push * push;
 		top = max(top, draw);
 		float all[16] = {squash(crests[0] - draw, 0.05f), squash(crests[1] - draw, 0.1f), squash(draw - trough, 0.05f), squash(unrest, 0.03f), pinned[0], pinned[1],
-						 squash(free - draw, 0.05f), squash(held - r.bound.is, 0.05f), squash(sincePinned, 2 * d.lap + 1), squash(draw - mean, 0.03f), squash(crests[0] - want, 0.03f),
+						 squash(free - draw, 0.05f), squash(held - r.bound.is, 0.05f), squash(d.within(sincePinned), 2 * d.lap + 1), squash(draw - mean, 0.03f), squash(crests[0] - want, 0.03f),
 						 squash(crests[1] - want, 0.05f), squash(r.bound.is - bound, 0.03f), followed / (pushed + 0.5f), squash(top - draw, 0.15f), squash(bound - mean, 0.05f)};
 		std::copy_n(all, 16, shown);
 	}

@@ -10,11 +10,12 @@ import (
 
 // policy is what tools/trainer has found for one class of devices.
 type policy struct {
-	name   string        // of its weights
-	tick   time.Duration // the trainer's step. No job is looked at more often
-	cycle  time.Duration
-	slight float32 // a change of a want that is not worth a write
-	slow   bool    // its devices are held to the looser terms of reuse
+	name    string        // of its weights
+	tick    time.Duration // the trainer's step. No job is looked at more often
+	cycle   time.Duration
+	slight  float32 // a change of a want that is not worth a write
+	horizon float32 // the longest time, in seconds, that the networks are told of
+	slow    bool    // its devices are held to the looser terms of reuse
 
 	node, job network
 }
@@ -34,12 +35,12 @@ var weights embed.FS
 
 var policies = sync.OnceValue(func() []policy {
 	all := []policy{
-		quick:    {name: "quick", tick: 10 * time.Millisecond, cycle: 4 * time.Second, slight: 0.002},
-		middling: {name: "middling", tick: 20 * time.Millisecond, cycle: 4 * time.Second, slight: 0.004},
-		lagging:  {name: "lagging", tick: 50 * time.Millisecond, cycle: 4 * time.Second, slight: 0.004},
-		slow:     {name: "slow", tick: 100 * time.Millisecond, cycle: 8 * time.Second, slight: 0.006, slow: true},
-		sliding:  {name: "sliding", tick: 100 * time.Millisecond, cycle: 8 * time.Second, slight: 0.012, slow: true},
-		untimed:  {name: "untimed", tick: 100 * time.Millisecond, cycle: 10 * time.Second, slight: 0.006, slow: true},
+		quick:    {name: "quick", tick: 10 * time.Millisecond, cycle: 4 * time.Second, slight: 0.002, horizon: 15},
+		middling: {name: "middling", tick: 20 * time.Millisecond, cycle: 4 * time.Second, slight: 0.004, horizon: 15},
+		lagging:  {name: "lagging", tick: 50 * time.Millisecond, cycle: 4 * time.Second, slight: 0.004, horizon: 25},
+		slow:     {name: "slow", tick: 100 * time.Millisecond, cycle: 8 * time.Second, slight: 0.006, horizon: 40, slow: true},
+		sliding:  {name: "sliding", tick: 100 * time.Millisecond, cycle: 8 * time.Second, slight: 0.012, horizon: 40, slow: true},
+		untimed:  {name: "untimed", tick: 100 * time.Millisecond, cycle: 10 * time.Second, slight: 0.006, horizon: 70, slow: true},
 	}
 	for i := range all {
 		p := &all[i]

@@ -31,7 +31,7 @@ func (p *past) note(d *device, r, before *reading, want, since float32) {
 	p.shown = block{
 		squash(p.crests[0]-draw, 0.05), squash(p.crests[1]-draw, 0.1), squash(draw-p.trough, 0.05), squash(p.unrest, 0.03),
 		p.pinned[0], p.pinned[1], squash(p.free-draw, 0.05), squash(p.held-r.bound, 0.05),
-		squash(p.sincePinned, 2*d.lap+1), squash(draw-p.mean, 0.03), squash(p.crests[0]-want, 0.03), squash(p.crests[1]-want, 0.05),
+		squash(d.within(p.sincePinned), 2*d.lap+1), squash(draw-p.mean, 0.03), squash(p.crests[0]-want, 0.03), squash(p.crests[1]-want, 0.05),
 		squash(r.bound-p.bound, 0.03), p.followed / (p.pushed + 0.5), squash(p.top-draw, 0.15), squash(p.bound-p.mean, 0.05),
 	}
 }
