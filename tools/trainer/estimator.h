@@ -65,7 +65,7 @@ struct Node {
 	int rank = 0;
 	Reading last, before;
 	bool sensed = false, listed = false;
-	int began = 0, stepped = 0, freed = 0;
+	int began = 0, stepped = 0, freed = 0, worked = 0;
 	float lastJob = 0, prior = 0.5f, peak = 0, idle = 9, late = 0, size = 0;
 	Block memory, told;
 	Past past;
@@ -126,7 +126,7 @@ class Enclave {
 	float least(int now, const Node &n) const { return max(probe(now, n), watch(n)); }
 	float watch(const Node &n) const;
 	float probe(int now, const Node &n) const;
-	float most(const Node &n) const;
+	float most(int now, const Node &n) const;
 	void move(Published &x, Value to, float band, float cost, bool forced = false);
 };
 
@@ -176,6 +176,8 @@ inline void Enclave::hear(int now, Node &n, const Reading &r, float inherited) {
 		n.freed = now;
 	if (r.pinned.is == 0 && n.job->key == 0)
 		n.idle = min(n.idle, r.draw.is);
+	if (r.draw.is >= 0.02f)
+		n.worked = now;
 	if (seconds(r.at - n.began) >= device.window && r.draw.is > n.peak + 0.03f)
 		n.peak = r.draw.is;
 	n.before = n.last, n.last = r, n.sensed = true, n.job->stirred |= stirs;
@@ -475,10 +477,11 @@ inline float Enclave::probe(int now, const Node &n) const {
 	return n.job->phase == probing && (now / device.kind->cycle + n.rank) % turns == 0 ? min(probe, 1.f) : 0;
 }
 
-inline float Enclave::most(const Node &n) const {
+inline float Enclave::most(int now, const Node &n) const {
 	const Reading &r = n.last;
 	float draw = max(r.draw.is, r.meanDraw.is);
-	if (n.job->key != 0 || r.at <= n.began)
+	bool isIdleRank = !device.kind->slow && r.pinned.is == 0 && now - max(n.worked, n.began) > device.kind->cycle;
+	if ((n.job->key != 0 && !isIdleRank) || r.at <= n.began)
 		return 1;
 	if ((scarce || (n.job->phase == resting && r.pinned.is == 0)) && !device.kind->slow && draw <= r.error + 0.003f)
 		return r.margin();
@@ -488,7 +491,7 @@ inline float Enclave::most(const Node &n) const {
 inline void Enclave::publish(int now, Node &n) {
 	const Job &j = *n.job;
 	float lowest = least(now, n), band = device.kind->slight * clamp(1.6f * (n.want.is + device.lowest), 0.2f, 1);
-	Value want = tape.clamp(j.shift.id != 0 ? tape.plus(n.own, j.shift) : n.own, lowest, max(most(n), lowest), 0.01f);
+	Value want = tape.clamp(j.shift.id != 0 ? tape.plus(n.own, j.shift) : n.own, lowest, max(most(now, n), lowest), 0.01f);
 	move(n.want, want, band, n.met ? n.writeCost : 0, want.is == 0 || want.is == 1 || n.want.is < lowest);
 	if (j.key == 0 || j.members.size() == 1 || (device.kind->slow && j.freest <= 0.1f)) {
 		n.extra = {};

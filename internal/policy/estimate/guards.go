@@ -40,12 +40,12 @@ func (n *Node) probe(now clock.Time) float32 {
 	return 0
 }
 
-// most is the second guard: a node with no job, which is seen to idle, holds few watts. Most of a machine can be in that state
+// most is the second guard: a node that is seen to idle, with no job or no part in one, holds few watts. Most of a machine can be in that state
 // at once, so a wrong guess costs most there. While watts are scarce, and in each rest that finds it free, it has no more than a probe, if that finds a rise in good time.
-func (n *Node) most() float32 {
+func (n *Node) most(now clock.Time) float32 {
 	r := &n.last
 	switch draw := max(r.draw, r.meanDraw); {
-	case n.job.key != 0 || r.at <= n.began:
+	case n.job.key != 0 && !n.isIdleRank(now) || r.at <= n.began:
 		return 1
 	case (n.job.enclave.scarce || n.job.phase == resting && r.pinned == 0) && !n.device.slow && draw <= r.error+leastMargin:
 		return r.margin()
@@ -53,6 +53,11 @@ func (n *Node) most() float32 {
 		return idleWant
 	}
 	return 1
+}
+
+// isIdleRank reports whether the node has idled for longer than a dip or a wait explains. Its job's other nodes would hold it high.
+func (n *Node) isIdleRank(now clock.Time) bool {
+	return !n.device.slow && n.last.pinned == 0 && now.Sub(max(n.worked, n.began)) > n.device.cycle
 }
 
 // mayTilt is the third guard: a job whose nodes have nearly all been pinned throughout gets equal shares. Its readings then

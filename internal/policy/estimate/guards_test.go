@@ -10,7 +10,7 @@ import (
 	"wattlease/internal/protocol/wire"
 )
 
-// bench is one node with no job on a bmc device, which is at once given what it wants.
+// bench is one node, which is at once given what it wants.
 type bench struct {
 	enclave Enclave
 	node    Node
@@ -19,11 +19,13 @@ type bench struct {
 }
 
 // newBench spoils the networks, so that they ask for ever more or ever less.
-func newBench(step float64) *bench {
+func newBench(step float64) *bench { return newBenchOf("bmc", 0, step) }
+
+func newBenchOf(device string, job uint64, step float64) *bench {
 	b := &bench{now: clock.Time(time.Hour)}
-	sheet, _ := datasheet.Named("bmc")
+	sheet, _ := datasheet.Named(device)
 	b.enclave.Regroup(b.now, func(yield func(*Node, *wire.Member) bool) {
-		yield(&b.node, &wire.Member{Range: datasheet.Range{Min: 1200, Max: 3100}, Timing: sheet.Timing})
+		yield(&b.node, &wire.Member{Job: job, Range: datasheet.Range{Min: 1200, Max: 3100}, Timing: sheet.Timing})
 	})
 	spoilt := *b.node.device.policy
 	spoilt.node, _ = decodeNetwork(make([]byte, 1<<20), nodeInputs)
@@ -85,6 +87,16 @@ func TestAnIdleSlowNodeHasItsMarginForMostOfACycleUnlessWattsAreScarce(t *testin
 func TestAnIdleNodeHoldsFewWattsWhateverTheNetworksSay(t *testing.T) {
 	b := newBench(20)
 	if want := b.draw(1200, 30, 25); want > 1390 {
+		t.Errorf("an idle node wants %v", want)
+	}
+	if want := b.draw(2500, 5, 1); want < 2500 {
+		t.Errorf("once it works, it is held to %v", want)
+	}
+}
+
+func TestAnIdleNodeOfAJobHoldsFewWattsWhateverTheNetworksSay(t *testing.T) {
+	b := newBenchOf("inband", 1, 20)
+	if want := b.draw(1200, 30, 20); want > 1390 {
 		t.Errorf("an idle node wants %v", want)
 	}
 	if want := b.draw(2500, 5, 1); want < 2500 {
