@@ -18,6 +18,7 @@
 - [A job with quick dips was cut down to them](hidden-peaks.md)
 - [Why seeds missed reuse, cause by cause](late-watts.md)
 - [On a poor sensor, a large rise was climbed margin by margin](level-climbs-its-margin.md)
+- [A job that followed a long one stayed under its demand](long-job-slows-the-next.md)
 - [A job's light nodes were lifted to its median](light-nodes-lifted.md)
 - [A small job starved for other nodes' margins](lone-job.md)
 - [Margins on poor sensors outlasted the promise](margins-outlast-the-promise.md)
@@ -31,6 +32,7 @@
 - [A parallel job ran at half speed while a low job had its watts](parallel-job-held-back.md)
 - [Slow enclaves kept a dip's watts from quick ones](reuse-beside-slow-enclaves.md)
 - [A takeover cut a steady job by a tenth](takeover-cuts-steady-job.md)
+- [An idle node of a job kept watts for good](idle-rank-follows-its-job.md)
 - [A job's idle ranks kept taking its busy ranks' watts](idle-ranks-strand-watts.md)
 - [Nodes of an unannounced job waited a minute for watts that nobody used](unannounced-job-waits-a-minute.md)
 - [A later maximum broke a minimum](later-maximum-breaks-a-minimum.md)
