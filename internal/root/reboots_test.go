@@ -75,3 +75,39 @@ func TestRebootedRootsTakeNoManagerUntilACacheOrAnOperatorVouches(t *testing.T) 
 		t.Error("the roots went on, although an agent knows of later ones")
 	}
 }
+
+func TestALateCacheBringsTheDoubtBackForAWhile(t *testing.T) {
+	const epoch = 2000
+	genesis := state.Genesis{Epoch: epoch, Limits: state.Limits{Min: 1200, Max: 3100, MinEnclave: 1}, Cap: 4400, Nodes: "n[1-2]"}
+	stale := wire.Announce{Node: "unknown", Followed: epoch, Hardware: datasheet.Hardware{ID: 7}}
+	later, cleared, rehearsed := stale, stale, stale
+	later.Roots.Has, cleared.Cleared = wire.RootsVersion{Epoch: epoch, Index: 6}, wire.RootsVersion{Epoch: epoch, Index: 6}
+	rehearsed.Roots.Has = wire.RootsVersion{Epoch: epoch + 1}
+	for name, c := range map[string]struct {
+		cache  *wire.Announce
+		after  time.Duration
+		doubts bool
+	}{
+		"a later list":           {&later, 3 * time.Second, true},
+		"a list that is cleared": {&cleared, 3 * time.Second, true},
+		"a rehearsal's list":     {&rehearsed, 3 * time.Second, false},
+		"long after the reboot":  {&later, lateCaches + time.Second, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := newDeskFor(genesis)
+			d.restart(true)
+			d.Receive(d.now, agentAddr, &stale)
+			d.wait(time.Second)
+			d.now = d.now.Add(c.after)
+			d.step()
+			d.Receive(d.now, agentAddr, c.cache)
+			if takes := d.takesNewManager(); takes == c.doubts || d.state.Doubts.Has(state.DoubtDisks) != c.doubts {
+				t.Fatalf("a manager is taken: %v, and the doubts are %b", takes, d.state.Doubts)
+			}
+			d.save(state.Request{Kind: state.ConfirmLimits})
+			if d.Receive(d.now, agentAddr, c.cache); !d.takesNewManager() {
+				t.Error("the cache outweighs an operator")
+			}
+		})
+	}
+}

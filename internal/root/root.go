@@ -180,6 +180,7 @@ func (r *Root) followEntry(command state.Command, result state.Result, epoch uin
 	}
 	if command.Request != nil {
 		r.agents.NoteRequest(command.Request, result)
+		r.reboot.noteRequest(command.Request, result)
 	}
 	if r.leader != nil {
 		r.leader.applied(command, result)
@@ -331,6 +332,7 @@ func (r *Root) Step(now clock.Time) clock.Time {
 
 func (r *Root) step(now clock.Time) clock.Time {
 	r.agents.Step(now)
+	r.timeReboot(now)
 	r.log.Stand(r.standing(now))
 	s := r.leadership
 	if s == nil {

@@ -215,3 +215,23 @@ func TestACacheIsOverwrittenIfNoNewFileCanBeMade(t *testing.T) {
 		t.Errorf("it has %d: %v", kept, err)
 	}
 }
+
+func TestEditsOfTheClusterFileClearAListButNotItsVersion(t *testing.T) {
+	t.Setenv("CACHE_DIRECTORY", t.TempDir())
+	c, _ := create(t)
+	list, d := listOf(5, 20, "a:1", "b:1", "x:1"), c.Directory()
+	if d.Learn(list, true); d.Save() != nil {
+		t.Fatal("the list is not saved")
+	}
+	for _, roots := range [][]string{{"a:1", "b:1"}, {"a:1", "b:1"}, {"a:1", "y:1"}} {
+		c.Roots = roots
+		d = c.Directory()
+		d.Guide(lease.Memory{Epoch: 5})
+		if wantRoots(t, d, roots...); d.Version() != (wire.RootsVersion{}) || d.Latest() != list.RootsVersion {
+			t.Errorf("with %q it has version %v, and knows of %v", roots, d.Version(), d.Latest())
+		}
+	}
+	if d.Follow(4); d.Latest() != (wire.RootsVersion{}) {
+		t.Error("the list of another epoch counts")
+	}
+}

@@ -31,6 +31,8 @@ type learned struct {
 
 	Previous *wire.RootList // the list that this one continued, if that is known
 	Copy     uint64         // the epoch that last turned out to be a copy of the cluster, or 0
+
+	Cleared wire.RootsVersion `json:",omitzero"` // of the list that an edit of the cluster file cleared. An edit says where roots are, and undoes no change of them
 }
 
 // NewDirectory returns a directory that keeps nothing on disk.
@@ -45,8 +47,11 @@ func (c *Config) Directory() *Directory {
 	if last.load(&before) && !slices.Equal(before, c.Roots) {
 		_ = os.Remove(d.file.path) // any is from an earlier time at which the file had these roots
 		var known learned
-		if former := (cacheFile{path: c.cachePath("roots", before)}); former.load(&known) && isListOf(known.RootList, c.Roots) {
-			_ = os.Rename(former.path, d.file.path) // or the roots will tell it again
+		if former := (cacheFile{path: c.cachePath("roots", before)}); former.load(&known) {
+			if !isListOf(known.RootList, c.Roots) {
+				known = learned{Cleared: known.Later(known.Cleared)}
+			}
+			_ = d.file.save(func() any { return known }) // or the roots will tell it again
 		}
 	}
 	if !slices.Equal(before, c.Roots) {
@@ -126,6 +131,17 @@ func (d *Directory) Version() wire.RootsVersion {
 	return d.learned.RootsVersion
 }
 
+// Latest returns the latest version that this process has ever learned, even if it no longer has that list.
+// One that was cleared counts only in the epoch that is followed, since it may have been a rehearsal's.
+func (d *Directory) Latest() wire.RootsVersion {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if l := &d.learned; l.Cleared.Epoch == d.followed {
+		return l.Later(l.Cleared)
+	}
+	return d.learned.RootsVersion
+}
+
 // Learn takes a list, and reports whether it was news. fromRoot says that it came from an address that the directory lists.
 // It never waits for the disk.
 func (d *Directory) Learn(list wire.RootList, fromRoot bool) bool {
@@ -195,7 +211,10 @@ func (d *Directory) Follow(epoch uint64) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.followed = epoch; epoch < d.learned.Epoch {
-		d.learned = learned{RootList: wire.RootList{Addresses: d.learned.Addresses}}
+		d.learned = learned{RootList: wire.RootList{Addresses: d.learned.Addresses}, Cleared: d.learned.Cleared}
+	}
+	if epoch < d.learned.Cleared.Epoch {
+		d.learned.Cleared = wire.RootsVersion{}
 	}
 }
 

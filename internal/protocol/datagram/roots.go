@@ -40,6 +40,7 @@ type Directory interface {
 	Addresses() []string       // at most twice wire.MaxRoots, of which any may be empty
 	Lists(address string) bool // whether a root has served there
 	Version() wire.RootsVersion
+	Latest() wire.RootsVersion // it is after Version if a later list was cleared
 	Learn(list wire.RootList, fromRoot bool) (isNews bool)
 	Admits(f lease.Fence, wall uint64) bool // whether that epoch may lead; wall is as in Fence.Misdated
 	Save() error
@@ -124,12 +125,19 @@ func (l learner) admits(m wire.Message) bool {
 	case *wire.Offer:
 		return l.directory.Admits(m.Leader, 0)
 	case *wire.Call:
-		return l.directory.Admits(m.Fence, m.WallFor(l.directory.Version().Epoch))
+		return l.directory.Admits(m.Fence, m.WallFor(l.directory.Version().Epoch)) && !l.lacksAChange(m.Roots)
 	case *wire.Grant:
 		return l.directory.Admits(m.Fence, 0)
 	default:
 		return true
 	}
+}
+
+// lacksAChange reports whether a manager's roots lack a change of the roots that this agent knows of. They have then
+// been rolled back, and may lease an old cap. A manager that has only yet to hear of the change calls again.
+func (l learner) lacksAChange(callers wire.RootsVersion) bool {
+	own := l.directory.Latest()
+	return own.Epoch == callers.Epoch && own.After(callers)
 }
 
 func (l *Loop) learnRoots(ctx context.Context, from netip.AddrPort, list wire.RootList) {
@@ -280,9 +288,9 @@ func (n rootName) await(ctx context.Context, gap time.Duration) bool {
 func (l *Loop) useRoots(to netip.AddrPort, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Hello:
-		m.Roots = l.rootsQuery(to)
+		m.Roots, m.Cleared = l.rootsQuery(to)
 	case *wire.Announce:
-		m.Roots = l.rootsQuery(to)
+		m.Roots, m.Cleared = l.rootsQuery(to)
 	}
 	for _, name := range l.rootNames {
 		select {
@@ -292,11 +300,22 @@ func (l *Loop) useRoots(to netip.AddrPort, m wire.Message) {
 	}
 }
 
-func (l *Loop) rootsQuery(to netip.AddrPort) wire.RootsQuery {
+func (l *Loop) rootsQuery(to netip.AddrPort) (query wire.RootsQuery, cleared wire.RootsVersion) {
 	if l.config.Directory == nil || !to.IsValid() || !slices.Contains(l.roots, to) {
-		return wire.RootsQuery{}
+		return query, cleared
 	}
-	return wire.RootsQuery{Asks: true, Unlisted: !l.isListed(to), Has: l.config.Directory.Version()}
+	query = wire.RootsQuery{Asks: true, Unlisted: !l.isListed(to), Has: l.config.Directory.Version()}
+	if latest := l.config.Directory.Latest(); latest.After(query.Has) {
+		cleared = latest
+	}
+	return query, cleared
+}
+
+// nameRoots has a call say which roots its manager knows.
+func (l *Loop) nameRoots(call *wire.Call) {
+	if l.config.Directory != nil {
+		call.Roots = l.config.Directory.Version().Later(wire.RootsVersion{Epoch: call.Fence.Epoch})
+	}
 }
 
 // isListed reports whether an address is on the directory's list of roots, and not only in the cluster file.

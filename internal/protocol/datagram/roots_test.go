@@ -94,6 +94,7 @@ type trustingDirectory struct{ list wire.RootList }
 
 func (d *trustingDirectory) Addresses() []string        { return d.list.Addresses[:] }
 func (d *trustingDirectory) Version() wire.RootsVersion { return d.list.RootsVersion }
+func (d *trustingDirectory) Latest() wire.RootsVersion  { return d.list.RootsVersion }
 func (d *trustingDirectory) Save() error                { return nil }
 
 func (*trustingDirectory) Lists(string) bool { return true }
@@ -118,7 +119,8 @@ func TestALearnedListIsLookedUpAndOnlyItsRootsAreAskedForTheNext(t *testing.T) {
 	}
 	done := make(chan struct{})
 	_ = e.Post(t.Context(), func() {
-		if e.rootsQuery(gone).Asks || e.rootsQuery(added) != (wire.RootsQuery{Asks: true, Has: list.RootsVersion}) {
+		ofGone, _ := e.rootsQuery(gone)
+		if ofAdded, _ := e.rootsQuery(added); ofGone.Asks || ofAdded != (wire.RootsQuery{Asks: true, Has: list.RootsVersion}) {
 			t.Error("the wrong roots are asked")
 		}
 		close(done)
@@ -135,6 +137,24 @@ func TestOnlyTheKnownListsEpochMayLead(t *testing.T) {
 				t.Errorf("a %T of epoch %d is admitted: %v", m, epoch, got)
 			}
 		}
+	}
+}
+
+func TestAnAgentFollowsNoManagerWhoseRootsLackAChangeThatItKnows(t *testing.T) {
+	agent := learner{directory: &trustingDirectory{wire.RootList{RootsVersion: wire.RootsVersion{Epoch: 6, Index: 20}}}}
+	for managers, want := range map[wire.RootsVersion]bool{{}: false, {Epoch: 6, Index: 19}: false, {Epoch: 6, Index: 20}: true, {Epoch: 6, Index: 21}: true} {
+		manager, err := Listen(Config{Addr: loopback, Sealer: seal.ForManager(secret, 1), Directory: &trustingDirectory{wire.RootList{RootsVersion: managers}}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		call := &wire.Call{Node: "n1", Fence: lease.Fence{Epoch: 6}}
+		if manager.Send(netip.AddrPort{}, call); agent.admits(call) != want {
+			t.Errorf("a manager with list %v is followed: %v", managers, !want)
+		}
+		manager.Close()
+	}
+	if !agent.admits(&wire.Call{Fence: lease.Fence{Epoch: 6}}) {
+		t.Error("a manager of 0.6.0, which names no list, is refused")
 	}
 }
 

@@ -34,7 +34,8 @@ type Announce struct {
 
 	Kept power.Watts // as Floor, of the settings that have no deadline; 0 for none
 
-	Roots RootsQuery
+	Roots   RootsQuery
+	Cleared RootsVersion // of a later list than Roots.Has, which an edit of its cluster file has cleared; otherwise zero
 
 	Followed uint64 // the epoch in its lease.Memory, or 0
 
@@ -70,6 +71,7 @@ func (m *Announce) fields(c *codec) {
 	number(c, &m.Rules)
 	c.flags(&m.Hardware.Untold, &m.Hardware.Ungated)
 	c.watts(&m.Hardware.Boost)
+	c.rootsVersion(&m.Cleared)
 }
 
 // Probe asks a node that is said to be off, or seems to have moved, for an Announce. It also answers a doubt about an epoch.
@@ -110,6 +112,8 @@ type Call struct {
 	Joined uint64 // as in Member, so it changes in a move but not in a takeover
 
 	Misdated uint64 // as in that Welcome
+
+	Roots RootsVersion // of the caller's list, and at least of the fence's epoch; zero from a manager of 0.6.0
 }
 
 // WallFor is as for a Welcome.
@@ -127,4 +131,5 @@ func (m *Call) fields(c *codec) {
 	c.flags(&m.QuickTags)
 	number(c, &m.Joined)
 	number(c, &m.Misdated)
+	c.rootsVersion(&m.Roots)
 }

@@ -200,12 +200,12 @@ func (c *codec) padding(bytes *Padding) {
 	}
 }
 
-// fill codes padding that makes the message about as long as any can be, or none.
-func (c *codec) fill(long bool) {
+// fill codes padding that makes the message about as long as any can be, or none. It leaves some more bytes for rare fields.
+func (c *codec) fill(long bool, rare int) {
 	const spare = 36 // for the count, the fields that follow it, and those that a later version adds
 	var bytes Padding
 	if long && !c.decoding {
-		bytes = Padding(c.start + MaxMessage - spare - len(c.buf))
+		bytes = Padding(c.start + MaxMessage - spare - rare - len(c.buf))
 	}
 	c.padding(&bytes)
 }

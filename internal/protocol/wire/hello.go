@@ -42,7 +42,8 @@ type Hello struct {
 	Version string // of its program, for people
 	Rules   Rules  // the newest that it knows
 
-	Roots RootsQuery
+	Roots   RootsQuery
+	Cleared RootsVersion // as in Announce
 
 	Millis int64 // the least that its last leader's clock for bills would now read, or 0
 
@@ -70,12 +71,16 @@ func (m *Hello) fields(c *codec) {
 	number(c, &m.Rules)
 	m.Roots.fields(c)
 	c.flags(&m.Long)
-	c.fill(m.Long)
+	c.fill(m.Long, m.Cleared.longest())
 	m.age.note(c)
 	number(c, &m.Millis)
 	number(c, &m.Process)
 	number(c, &m.Loop)
+	c.rootsVersion(&m.Cleared)
 }
+
+// LatestRoots returns the version of the latest list that the manager has learned.
+func (m *Hello) LatestRoots() RootsVersion { return m.Roots.Has.Later(m.Cleared) }
 
 // Commit names an entry of the roots' log that has been saved.
 type Commit struct {
@@ -144,6 +149,6 @@ func (m *Welcome) fields(c *codec) {
 	number(c, &m.Wall)
 	number(c, &m.Millis)
 	c.flags(&m.Long, &m.TestLength)
-	c.fill(m.Long)
+	c.fill(m.Long, 0)
 	number(c, &m.Misdated)
 }

@@ -1,5 +1,7 @@
 package wire
 
+import "encoding/binary"
+
 const (
 	// MaxRoots is the highest number that a root can have.
 	MaxRoots = 7
@@ -17,6 +19,22 @@ type RootsVersion struct {
 // After reports whether v is later than w.
 func (v RootsVersion) After(w RootsVersion) bool {
 	return v.Epoch > w.Epoch || v.Epoch == w.Epoch && v.Index > w.Index
+}
+
+// Later returns the later of v and w.
+func (v RootsVersion) Later(w RootsVersion) RootsVersion {
+	if w.After(v) {
+		return w
+	}
+	return v
+}
+
+// longest returns how many more bytes v may take than the zero value.
+func (v RootsVersion) longest() int {
+	if v == (RootsVersion{}) {
+		return 0
+	}
+	return 2 * binary.MaxVarintLen64
 }
 
 // RootList says where the roots are.
@@ -45,8 +63,7 @@ func (l *RootList) Replaces(v RootsVersion) bool {
 }
 
 func (l *RootList) fields(c *codec) {
-	number(c, &l.Epoch)
-	number(c, &l.Index)
+	c.rootsVersion(&l.RootsVersion)
 	for i := range l.Addresses {
 		c.text(&l.Addresses[i], MaxAddress)
 	}
@@ -63,8 +80,12 @@ type RootsQuery struct {
 
 func (q *RootsQuery) fields(c *codec) {
 	c.flags(&q.Asks, &q.Unlisted)
-	number(c, &q.Has.Epoch)
-	number(c, &q.Has.Index)
+	c.rootsVersion(&q.Has)
+}
+
+func (c *codec) rootsVersion(v *RootsVersion) {
+	number(c, &v.Epoch)
+	number(c, &v.Index)
 }
 
 // RootsForNode answers the RootsQuery of an Announce.

@@ -140,7 +140,7 @@ func (s *Server) isFromStranger(m wire.Message) bool {
 // The Root leads only once it has applied a recovery that came before, and so has its epoch.
 func (s *Server) showsLaterRoots(m wire.Message) bool {
 	hello, isHello := m.(*wire.Hello)
-	return isHello && hello.Roots.Has.Epoch == s.directory.epoch.Load() && s.root.Leading() && !s.replica.RemindOfChange(hello.Roots.Has.Index)
+	return isHello && hello.LatestRoots().Epoch == s.directory.epoch.Load() && s.root.Leading() && !s.replica.RemindOfChange(hello.LatestRoots().Index)
 }
 
 // holdChanges keeps the voters as they are while this root lacks records of jobs, or tells the agents of a new root.
