@@ -71,6 +71,10 @@ func (s *State) checkLimitsStay(w *rewiring) *Refusal {
 			return refuse(Conflict, "%s has put limit %s on circuit %s, and removing the circuit would end that; say `wattlease limit remove %[2]s` first", l.Actor, l.Name, l.Circuit)
 		case l.Watts < s.LowestLimit(successor):
 			return circuitUnderFloors(l.Circuit, l.Name, l.Watts, s.LowestLimit(successor))
+		default:
+			if refusal := s.checkLaterLimitIn(w, successor, &l); refusal != nil {
+				return refusal
+			}
 		}
 	}
 	return nil

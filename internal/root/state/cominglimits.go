@@ -1,6 +1,8 @@
 package state
 
 import (
+	"slices"
+
 	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/wire"
 )
@@ -24,7 +26,11 @@ func (s *State) mayBeBroken(l *NamedLimit) bool {
 
 // keptAboveFloors returns what the distrusted devices and the nodes with holds can have above their floors, in a circuit, or anywhere if that is nil.
 func (s *State) keptAboveFloors(circuit *Circuit) (kept power.Watts) {
-	isUnder := func(n *Node) bool { return circuit == nil || n.Circuit.within(circuit.Name) }
+	add := func(n *Node) {
+		if n.mayKeep() && (circuit == nil || n.Circuit.within(circuit.Name)) {
+			kept += s.keptBy(n)
+		}
+	}
 	if b := s.budgetOf(circuit); s.Format() >= Format6 {
 		kept = s.mayDraw(b).OnceRaised - b.needed
 	}
@@ -33,21 +39,66 @@ func (s *State) keptAboveFloors(circuit *Circuit) (kept power.Watts) {
 			kept += e.Overstays()[wire.Whole].Held
 		}
 		for _, n := range e.Members {
-			switch {
-			case n.givenHold() == 0 && n.Hold() == 0 || !isUnder(n):
-			case n.Hardware == nil && s.Format() >= Format7: // it may be heard before the limit starts
-				kept += max(n.Sheet.Max-n.counted.needed-n.counted.aside, 0)
-			default:
-				kept += n.Widest()
-			}
+			add(n)
 		}
 	}
 	for _, n := range s.off { // in any order
-		if n.givenHold() != 0 && isUnder(n) && s.Format() >= Format7 {
-			kept += n.Sheet.Max
-		}
+		add(n)
 	}
 	return kept
+}
+
+// mayKeep reports whether the node has a hold, or will have one once it is heard.
+func (n *Node) mayKeep() bool { return n.givenHold() != 0 || n.Hold() != 0 }
+
+// keptBy returns what such a node can have above its floor. One that is off or unheard may be served before a limit starts.
+func (s *State) keptBy(n *Node) power.Watts {
+	switch {
+	case s.Format() >= Format7 && !n.member():
+		return n.Sheet.Max
+	case s.Format() >= Format7 && n.Hardware == nil:
+		return max(n.Sheet.Max-n.counted.needed-n.counted.aside, 0)
+	case n.member():
+		return n.Widest()
+	}
+	return 0
+}
+
+// moreByHolds returns the byHolds of a rise that gives a node the floor and sheet of amended, which is a copy of it.
+func moreByHolds(n, amended *Node) (more power.Watts) {
+	aboveFloor := func(n *Node) power.Watts {
+		if !n.member() {
+			return n.Sheet.Max
+		}
+		return n.Range().Max - n.sums().needed
+	}
+	if n.mayKeep() {
+		return aboveFloor(amended) - aboveFloor(n)
+	}
+	if amended.mayKeep() {
+		return aboveFloor(amended)
+	}
+	return 0
+}
+
+// isToCome reports whether a limit has yet to be applied in full, for the first time or again.
+func (s *State) isToCome(l *NamedLimit) bool {
+	window := s.Schedule.Window
+	return s.Format() >= Format7 && !s.Recovering && !l.Ended(window) && l.Lowest(window) > l.Watts
+}
+
+// isAwaited reports whether some change waits for a later limit to be applied.
+func (s *State) isAwaited(l *NamedLimit) bool {
+	return slices.ContainsFunc(s.Pending, func(p Pending) bool { return p.Coming && p.Limit == l.Name })
+}
+
+// isPromised reports whether a later limit was called enforced because it has room for all holds.
+// One that recurs may instead have been met at its first start, and then keeps only the room that holds have already.
+func (s *State) isPromised(l *NamedLimit) bool {
+	if first, _ := l.Next(l.From); first.From > s.Schedule.Window.From && !s.isAwaited(l) {
+		return true
+	}
+	return s.keptAboveFloors(s.Circuit(l.Circuit)) > 0 && !s.mayBeBroken(l)
 }
 
 func (s *State) budgetOf(c *Circuit) budget {
@@ -67,24 +118,77 @@ func (s *State) checkLaterLimits(total rise, inCircuits map[*Circuit]rise) *Refu
 		if l.Circuit != "" {
 			r = inCircuits[c]
 		}
-		if r.more.needed <= 0 || s.Format() < Format7 || s.Recovering || l.Ended(sc.Window) || l.Lowest(sc.Window) <= l.Watts {
+		if r.more.needed <= 0 && r.byHolds <= 0 || !s.isToCome(l) {
 			continue
 		}
 		after, room := s.budgetOf(c), s.RoomUnder(c, Worst).Under(l.Watts)
 		after.add(r.more)
-		floors, kept := after.needed-max(r.freed, 0), after.untested
-		if after.overdrawn > 0 {
-			kept += after.aside
+		floors, kept := after.needed-max(r.freed, 0), power.Watts(0)
+		if r.more.needed > 0 {
+			if kept = after.untested; after.overdrawn > 0 {
+				kept += after.aside
+			}
 		}
-		if holds := s.keptAboveFloors(c); holds > 0 && !s.mayBeBroken(l) {
-			kept = max(kept, holds+r.byHolds+r.more.aside+r.more.untested)
+		if more := r.byHolds + r.more.aside + r.more.untested; r.more.needed+more > 0 && s.isPromised(l) {
+			kept = max(kept, s.keptAboveFloors(c)+more)
 		}
 		if room.Beside(floors) >= 0 && room.Beside(floors+kept) < 0 {
-			return refuse(UnderFloors, "limit %s, of %v, would not fit floors of %v beside the %v that quarantined devices and nodes with holds may keep above theirs; "+
-				"wait until it has ended, or raise it to %v", l.Name, l.Watts, floors, kept, floors+kept+room.Loads)
+			return room.refuseKept(l, floors, kept)
 		}
 	}
 	return nil
+}
+
+// checkLaterLimitIn refuses to give a promised limit the nodes of a new circuit, if those may keep more than it allows.
+func (s *State) checkLaterLimitIn(w *rewiring, successor *Circuit, l *NamedLimit) *Refusal {
+	if !s.isToCome(l) || !s.isPromised(l) {
+		return nil
+	}
+	floors, kept := s.LowestLimit(successor), successor.floors.aside+successor.floors.untested
+	for _, r := range w.regions {
+		if !slices.Contains(r.after, successor) {
+			continue
+		}
+		for _, n := range r.nodes {
+			if n.mayKeep() {
+				kept += s.keptBy(n)
+			}
+		}
+	}
+	old, room := s.Circuit(l.Circuit), s.RoomUnder(successor, Worst).Under(l.Watts)
+	if kept > 0 && room.Beside(floors+kept) < 0 && floors+kept > s.Needed(old)+s.keptAboveFloors(old) {
+		return room.refuseKept(l, floors, kept)
+	}
+	return nil
+}
+
+func (r Room) refuseKept(l *NamedLimit, floors, kept power.Watts) *Refusal {
+	return refuse(UnderFloors, "limit %s, of %v, would not fit floors of %v beside the %v that quarantined devices and nodes with holds may keep above theirs; "+
+		"wait until it has ended, or raise it to %v", l.Name, l.Watts, floors, kept, floors+kept+r.Loads)
+}
+
+// awaitLaterLimits follows a load, which is never refused. If that has taken the room which a later limit had for
+// holds, it waits as the limit would have done after it. before is the schedule without the change.
+func (s *State) awaitLaterLimits(before *Schedule) {
+	for i := range s.Schedule.Limits {
+		l := &s.Schedule.Limits[i]
+		if !s.isToCome(l) {
+			continue
+		}
+		rose := s.Schedule.worstLoadsOn(l.Circuit) - before.worstLoadsOn(l.Circuit)
+		eased := *l
+		if eased.Watts += rose; rose > 0 && !s.isAwaited(l) && s.mayBeBroken(l) && !s.mayBeBroken(&eased) {
+			s.Pending = append(s.Pending, s.waitForLimit(*l))
+		}
+	}
+}
+
+// worstLoadsOn returns what the loads take of a circuit's limits, or of the machine's if circuit is empty, at their fallbacks.
+func (sc *Schedule) worstLoadsOn(circuit string) power.Watts {
+	if circuit == "" {
+		return max(sc.Loaded, sc.allTake(Worst))
+	}
+	return sc.CircuitRoom(circuit, power.Max, Worst).Loads
 }
 
 // startComingWaits gives the ordinary wait to each such change whose limit is now applied in full.

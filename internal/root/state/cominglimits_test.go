@@ -66,3 +66,66 @@ func TestALimitThatEndsUnmetIsMissed(t *testing.T) {
 	a.tell(Update{Now: secondsIn(20)})
 	a.wantOutcome(limit, Outcome{ReplacedBy: a.Revision, Missed: true})
 }
+
+func TestNoChangeOfHoldsTakesTheRoomOfALaterLimitThatIsEnforced(t *testing.T) {
+	keep := datasheet.HoldSpec{WhenCutOff: "keep"}
+	for name, c := range map[string]struct {
+		first  Request // before the limit
+		change Request
+	}{
+		"a wider range":                {Request{Kind: SetHardware, Nodes: "n001", Hold: keep, Max: 150}, Request{Kind: SetHardware, Nodes: "n001", Max: 300}},
+		"another hold":                 {Request{Kind: SetHardware, Nodes: "n001", Hold: keep, Max: 150}, Request{Kind: SetHardware, Nodes: "n002", Hold: keep}},
+		"the first hold":               {Request{Kind: SetHardware, Nodes: "n001", Max: 300}, Request{Kind: SetHardware, Nodes: "n001", Hold: keep}},
+		"a hold of a node that is off": {Request{Kind: SetHardware, Nodes: "n001", Max: 300}, Request{Kind: SetHardware, Nodes: "n003", Hold: keep}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			a := newAsked(t)
+			a.hear(machine("n001", 7, 1, 100))
+			a.switchOff("n003")
+			a.ask(c.first, "")
+			a.confirm("n001")
+			a.wantOutcome(a.ask(limitFor("dr", a.LowestCap()+100, 1000, 2000), ""), enforced)
+			a.wantRefusal(c.change, UnderFloors, "limit dr")
+			a.ask(Request{Kind: SetHardware, Nodes: "n001", Max: 140}, "") // which leaves it unconfirmed, and at its widest
+			c.change.Max = 300
+			a.wantRefusal(c.change, UnderFloors, "limit dr")
+		})
+	}
+}
+
+func TestALaterLimitThatWaitsBarsNoHold(t *testing.T) {
+	a := withKeptWatts(t)
+	a.wantOutcome(a.ask(limitFor("dr", a.LowestCap()+100, 1000, 2000), ""), underWay)
+	a.ask(Request{Kind: SetHardware, Nodes: "n002", Hold: datasheet.HoldSpec{WhenCutOff: "keep"}}, "")
+}
+
+func TestNoImportPutsHoldsUnderALaterLimitThatIsEnforced(t *testing.T) {
+	a := withKeptWatts(t)
+	a.ask(Request{Kind: AddCircuit, Name: "row", Nodes: "n002", Watts: 900}, "")
+	limit := limitFor("dr", 399, 1000, 2000)
+	limit.Circuit = "row"
+	a.wantOutcome(a.ask(limit, ""), enforced)
+	rewire := func(nodes string) Request {
+		return Request{Kind: ImportCircuits, Circuits: []ListedCircuit{{Name: "row", Nodes: nodes, Limit: 900}}}
+	}
+	a.wantRefusal(rewire("n[001-002]"), UnderFloors, "limit dr")
+	a.ask(rewire("n[002-003]"), "")
+}
+
+func TestALoadThatTakesTheRoomOfALaterLimitWaitsUntilThatIsMet(t *testing.T) {
+	a := withKeptWatts(t)
+	a.ask(Request{Kind: SetCap, Watts: a.LowestCap() + 500}, "")
+	a.wantOutcome(a.ask(limitFor("dr", a.LowestCap()+250, 100, 200), ""), enforced)
+	load := func(watts power.Watts) uint64 {
+		return a.ask(Request{Kind: SetLoad, Name: "cooling", Watts: watts, Now: secondsIn(1)}, "")
+	}
+	a.wantOutcome(load(50), enforced)
+	tooMuch := load(51)
+	for _, second := range []int64{50, 150} {
+		a = a.restored()
+		a.tell(Update{Now: secondsIn(second)})
+		a.wantOutcome(tooMuch, underWay)
+	}
+	a.reclaimAll()
+	a.wantOutcome(tooMuch, enforced)
+}

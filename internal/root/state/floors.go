@@ -71,12 +71,9 @@ func (f floorShift) raises() bool { return f.up || !f.down }
 func (g *growth) countAmended(n, amended *Node) {
 	more := amended.sums()
 	more.add(n.counted.negated())
-	r := rise{more: more, freed: min(more.needed, max(more.asked, 0)) - more.asked}
+	r := rise{more: more, freed: min(more.needed, max(more.asked, 0)) - more.asked, byHolds: moreByHolds(n, amended)}
 	if n.Hardware == nil { // no device would acknowledge it
 		r.freed = min(r.freed, 0)
-	}
-	if n.Hold() != 0 {
-		r.byHolds = amended.Range().Max - n.Range().Max - more.needed
 	}
 	g.add(n.Circuit, r)
 	g.shift = floorShift{g.shift.up || more.asked > 0, g.shift.down || more.asked < 0}

@@ -142,10 +142,11 @@ func (s *State) planHardware(nodes []*Node, r *Request) (func(), *Refusal) {
 		if refusal := n.refuseSheet(amended[n.Sheet]); refusal != nil {
 			return nil, refusal
 		}
-		if n.member() {
-			after := *n
-			after.Floor, after.Sheet = n.floorUnder(amended[n.Sheet]), amended[n.Sheet]
+		after := *n
+		if after.Floor, after.Sheet = n.floorUnder(amended[n.Sheet]), amended[n.Sheet]; n.member() {
 			growth.countAmended(n, &after)
+		} else {
+			growth.add(n.Circuit, rise{byHolds: moreByHolds(n, &after)})
 		}
 	}
 	spared := minGoal.when(r.Min == 0) | maxGoal.when(r.Max == 0) | deviceGoal.when(r.sparesDevice())

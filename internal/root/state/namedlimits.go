@@ -140,15 +140,20 @@ func (s *State) saveLimit(l NamedLimit) {
 	s.markReplaced(func(p Pending) bool { return p.Coming && p.Limit == l.Name && s.Schedule.undoesComing(&l) })
 	s.Schedule.Limits = with(s.Schedule.Limits, l)
 	s.updateCeiling()
+	if p := s.waitForLimit(l); p.Cap < power.Max || p.Coming {
+		s.Pending = append(s.Pending, p)
+	}
+}
+
+// waitForLimit returns this entry's wait for a saved limit to be met.
+func (s *State) waitForLimit(l NamedLimit) Pending {
 	l.Rise.Watts = 0 // nobody waits for that
 	p := Pending{Revision: s.Revision, Kind: AddLimit, Cap: l.Lowest(s.Schedule.Window), Limit: l.Name, Circuit: l.Circuit}
 	if l.Circuit != "" {
 		p.Limits = []AwaitedLimit{{Circuit: l.Circuit, Limit: p.Cap}}
 	}
 	p.Coming = p.Cap > l.Watts && !l.Ended(s.Schedule.Window) && s.Format() >= Format5 && s.mayBeBroken(&l)
-	if p.Cap < power.Max || p.Coming {
-		s.Pending = append(s.Pending, p)
-	}
+	return p
 }
 
 // check refuses a limit that makes no sense in any cluster.

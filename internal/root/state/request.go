@@ -123,7 +123,10 @@ func (s *State) request(r *Request) Result {
 	if refusal == nil {
 		r.newTerms = r.Kind == SetLoad && s.changesTerms(r)
 		r.was = s.former(r)
-		change()
+		schedule := s.Schedule
+		if change(); r.Kind == SetLoad {
+			s.awaitLaterLimits(&schedule)
+		}
 		s.awaitPriority(r)
 		s.keepPins(r)
 	}
