@@ -24,6 +24,7 @@ type demand struct {
 	lapsed    power.Watts // what it had when its lease ran out, as far as a ramp still counts that
 	offRamp   power.Watts // its part of wire.Summary.OffRamp
 	uncovered power.Watts // what its last change of floor added to a ramp
+	caught    clock.Time  // when a review first found it in quarantine; 0 if it is not
 }
 
 // review decides whether the node shares in the offer, or its watts are stuck.
@@ -64,7 +65,7 @@ func (n *member) review(now clock.Time) {
 	if n.lease.Distrust(n.quarantined()); n.quarantined() { // it may yet draw its whole range, so no other node gets those watts
 		stuck, n.enclave.hadTrial = max(stuck, n.lease.Most()), true
 	}
-	if n.quarantined() && n.sharing {
+	if n.dateQuarantine(now); n.quarantined() && n.sharing {
 		need.Want, need.Peak, need.Most, need.Least = 0, 0, 0, 0
 		n.kept = n.testHeadroom()
 	}

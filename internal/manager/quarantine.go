@@ -1,6 +1,8 @@
 package manager
 
 import (
+	"time"
+
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/lease"
@@ -9,6 +11,9 @@ import (
 
 // A device is in quarantine if the roots or its agent say so. Its manager keeps its whole range from other nodes, and holds
 // it at a setting that tests it. Operators may ask for that test on any device.
+
+// reserveWait is the time of a lowering. If a limit has room for a new quarantine's reserve, other nodes have made that by then.
+const reserveWait = 5 * time.Second
 
 // triedRun is the run of a node's agent that last said that its device is in quarantine.
 type triedRun struct {
@@ -33,6 +38,23 @@ func (n *member) hearOfTrial(r *wire.Report) {
 }
 
 func (n *member) quarantined() bool { return n.OnTrial && !n.passed || n.onTrial && !n.Cleared }
+
+// dateQuarantine follows each review of the node.
+func (n *member) dateQuarantine(now clock.Time) {
+	if !n.quarantined() {
+		n.caught = 0
+	} else if n.caught == 0 {
+		n.caught = now
+	}
+}
+
+// rise raises the node's lease. A new quarantine's test waits for room of its own, and borrows another's reserve only if none comes.
+func (n *member) rise(now clock.Time, target power.Watts) {
+	if n.caught != 0 && now.Sub(n.caught) < reserveWait+n.settling() {
+		target = n.lease.BesideReserves(target)
+	}
+	n.lease.Raise(target)
+}
 
 // followReserve comes before new terms. If a quarantine's reserve leaves the enclave, as after a move or another
 // overdraw, its offer still has those watts. So no node rises until the roots have heard that it is gone.

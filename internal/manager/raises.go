@@ -142,7 +142,7 @@ func (n *member) leastRaise() power.Watts {
 
 func (n *member) raiseTo(now clock.Time, target power.Watts) {
 	before := n.lease.Offer()
-	if n.lease.Raise(target); n.lease.Offer() != before {
+	if n.rise(now, target); n.lease.Offer() != before {
 		n.awaitRoom(now)
 		n.queue(now)
 	}

@@ -137,6 +137,12 @@ func (n *Lease) Raise(target power.Watts) {
 	}
 }
 
+// BesideReserves returns as much of a target as leaves the other nodes in quarantine their ranges.
+// Raise gives a node in quarantine more than that, or two that a limit has no room for could never be tested.
+func (n *Lease) BesideReserves(target power.Watts) power.Watts {
+	return n.account.BesideOthers(target, n.Offer())
+}
+
 // mayRise holds raises back until the roster says which nodes a new circuit has, since a raise could pass that circuit's limit.
 // Say that the root counts 1.5 kW for the new part, which is all that the enclave held then, and the enclave's offer
 // has since risen to 3 kW. A raise made now would be granted when the roster arrived, before the part had room for it.

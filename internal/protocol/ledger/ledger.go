@@ -205,8 +205,15 @@ func (a *Account) reach(w power.Watts) power.Watts {
 			return a.offer
 		}
 		w = min(w, a.held+l.limit-l.held)
-		if others := l.unheld - a.unheld(); others > 0 && w > a.aside {
-			w = max(min(w, a.held+l.limit-l.held-others), a.aside)
+	}
+	return a.BesideOthers(w, a.aside)
+}
+
+// BesideOthers lowers w until it leaves the other children what is set aside for them, but not under least.
+func (a *Account) BesideOthers(w, least power.Watts) power.Watts {
+	for _, l := range a.ledgers {
+		if others := l.unheld - a.unheld(); others > 0 && w > least {
+			w = max(min(w, a.held+l.limit-l.held-others), least)
 		}
 	}
 	return w

@@ -158,3 +158,18 @@ func TestALoweringTakesNothingFromAReserve(t *testing.T) {
 		t.Errorf("the entry that saves it leaves the enclave of the stuck device %v", own.Offer)
 	}
 }
+
+// A second device is caught beside the first. The step that tests it must wait until the others have made room.
+func TestANewQuarantinesTestBorrowsNoOtherReserve(t *testing.T) {
+	s := newReserveScript(t, "bmc", capOf(5000))
+	second := s.node(2)
+	s.setDemand(second, lowest)
+	s.wait(20 * time.Second)
+	s.disobey(second)
+	s.setDemand(second, highest)
+	s.wait(10 * time.Second) // in which checkReserves watches the first one's
+	s.setDemand(second, lowest)
+	if s.wait(time.Minute); !second.agent.OnTrial() || second.limit() <= lowest {
+		t.Errorf("the second device is not being tested: %s", s.potentials())
+	}
+}
