@@ -6,7 +6,7 @@ None of these has a script. They come from the authors of the fixes, and from in
 
 | Suspicion | Evidence |
 |---|---|
-| With "idle quarantines" forced on, mixed seeds 100000003232 and 100000003337 lend about 220 W of a reserve, and 100000000129 once passed a restored site's cap by 237 W | 3 of 350 fail; not traced. The reserve's check leaves out sites, named limits and holds |
+| With "idle quarantines" forced on, mixed seed 100000000129 once passed a restored site's cap by 237 W | It no longer fails, and was not traced. The reserve's check leaves out sites, named limits and holds |
 | Moves with no pause of half a second can hide a fall of the wants from a ramp | Read |
 | `ramp set` is called enforced over quarantined devices | Seen |
 | A device that was stuck above its range counts at that draw while it is overdrawn, but only at its highest setting in the quarantine that follows | Read |

@@ -98,3 +98,4 @@
 - [A maximum was enforced over a quarantine](maximum-enforced-over-a-quarantine.md)
 - [A rolling restart of the managers held up "enforced"](rolling-restart-holds-up-enforced.md)
 - [A stalling agent never ended its probation](stalling-agent-never-ends-probation.md)
+- [A later limit lost its room for holds to changes that raise no floor](later-limit-loses-its-room-for-holds.md)

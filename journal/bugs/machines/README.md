@@ -134,3 +134,4 @@
 - [The preview of `node add` hid that BMC nodes would floor a running job](node-add-of-bmcs-floors-a-running-job.md)
 - [Under a raised floor a sound node passed only partly](raised-floor-passes-only-partly.md)
 - [An upgrade forgot that a guard is in a pod](upgrade-forgets-that-a-guard-is-in-a-pod.md)
+- [A new quarantine's test borrowed another's reserve](new-quarantine-borrows-a-reserve.md)

@@ -88,3 +88,4 @@
 - [A practice restore took agents unless it was marked](unmarked-rehearsal-takes-nodes.md)
 - [A cache that named later roots ended the doubt of rolled-back ones](any-cache-vouches-for-rolled-back-roots.md)
 - [Each leader weighed a reboot by its own process alone](removed-roots-ticket-skips-the-doubt.md)
+- [An old cache, or one that an edit had cleared, vouched for rolled-back roots](first-cache-outvotes-later-ones.md)

@@ -10,5 +10,4 @@
 
 **Test.** `TestRebootedRootsTakeNoManagerUntilACacheOrAnOperatorVouches`.
 
-**Still open.** A second independent test found two more ways. A stale cache that is heard first ends the doubt for good (`first-cache-outvotes-later-ones`). Raising it again at any later time would let one node's key freeze the cluster, so it needs a bound.
-And a changed cluster file clears a cache's list but not its epoch, so that cache vouches for any roots (`new-cluster-file-blinds-the-caches`).
+**Afterwards.** A second independent test found [two more ways](first-cache-outvotes-later-ones.md).
