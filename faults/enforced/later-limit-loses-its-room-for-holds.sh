@@ -19,7 +19,8 @@ is_enforced() { curl -sS --cacert "$D/c/ca.pem" -H @<(printf 'Authorization: Bea
 if [[ ! ${CONTROL:-} ]]; then
 	within 5 is_enforced || unfit "the limit is not enforced"
 	if [[ ${HOW:-} == load ]]; then
-		saved=$(wl "${change[@]}" --json --no-wait) || unfit "the load is not saved"
+		load=$(wl "${change[@]}" --json --no-wait) || unfit "the load is not saved"
+		[[ ${JUDGE:-} == limit ]] || saved=$load
 	else
 		wl "${change[@]}" 2>"$D/said" || { grep -F 'limit dr' "$D/said"; exit; }
 	fi

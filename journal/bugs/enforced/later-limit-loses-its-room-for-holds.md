@@ -14,4 +14,4 @@ A load is never refused, since it draws its watts either way. If it takes the ro
 
 **Tests.** `TestNoChangeOfHoldsTakesTheRoomOfALaterLimitThatIsEnforced`, `TestNoImportPutsHoldsUnderALaterLimitThatIsEnforced` and `TestALoadThatTakesTheRoomOfALaterLimitWaitsUntilThatIsMet`.
 
-**Still open.** Hung nodes can pass the limit beside such a load, as they can pass the cap. Only the first load to take the room waits. A hall's loads and holds, which reach its site in reports, start no wait there.
+**Still open.** Hung nodes can pass the limit beside such a load, as they can pass the cap (`load-passes-an-enforced-later-limit`). Only the first load to take the room waits. A hall's loads and holds, which reach its site in reports, start no wait there.
