@@ -65,8 +65,8 @@ struct Node {
 	int rank = 0;
 	Reading last, before;
 	bool sensed = false, listed = false;
-	int began = 0, stepped = 0, freed = 0, worked = 0;
-	float lastJob = 0, prior = 0.5f, peak = 0, idle = 9, late = 0, size = 0;
+	int began = 0, stepped = 0, freed = 0, stood = 0;
+	float stand = 0, lastJob = 0, prior = 0.5f, peak = 0, idle = 9, late = 0, size = 0;
 	Block memory, told;
 	Past past;
 	Value high, low, mean, offset, need, lean, pull, lift, own;
@@ -126,7 +126,9 @@ class Enclave {
 	float least(int now, const Node &n) const { return max(probe(now, n), watch(n)); }
 	float watch(const Node &n) const;
 	float probe(int now, const Node &n) const;
-	float most(int now, const Node &n) const;
+	float most(int now, const Node &n) const { return min(mostIfIdle(n), mostIfSteady(now, n)); }
+	float mostIfIdle(const Node &n) const;
+	float mostIfSteady(int now, const Node &n) const;
 	void move(Published &x, Value to, float band, float cost, bool forced = false);
 };
 
@@ -176,8 +178,8 @@ inline void Enclave::hear(int now, Node &n, const Reading &r, float inherited) {
 		n.freed = now;
 	if (r.pinned.is == 0 && n.job->key == 0)
 		n.idle = min(n.idle, r.draw.is);
-	if (r.draw.is >= 0.02f)
-		n.worked = now;
+	if (abs(r.draw.is - n.stand) > r.margin())
+		n.stood = now, n.stand = r.draw.is;
 	if (seconds(r.at - n.began) >= device.window && r.draw.is > n.peak + 0.03f)
 		n.peak = r.draw.is;
 	n.before = n.last, n.last = r, n.sensed = true, n.job->stirred |= stirs;
@@ -477,15 +479,21 @@ inline float Enclave::probe(int now, const Node &n) const {
 	return n.job->phase == probing && (now / device.kind->cycle + n.rank) % turns == 0 ? min(probe, 1.f) : 0;
 }
 
-inline float Enclave::most(int now, const Node &n) const {
+inline float Enclave::mostIfIdle(const Node &n) const {
 	const Reading &r = n.last;
 	float draw = max(r.draw.is, r.meanDraw.is);
-	bool isIdleRank = !device.kind->slow && r.pinned.is == 0 && now - max(n.worked, n.began) > device.kind->cycle;
-	if ((n.job->key != 0 && !isIdleRank) || r.at <= n.began)
+	if (n.job->key != 0 || r.at <= n.began)
 		return 1;
 	if ((scarce || (n.job->phase == resting && r.pinned.is == 0)) && !device.kind->slow && draw <= r.error + 0.003f)
 		return r.margin();
 	return r.pinned.is == 0 && draw < 0.02f ? 0.1f : 1;
+}
+
+inline float Enclave::mostIfSteady(int now, const Node &n) const {
+	const Reading &r = n.last;
+	if (device.kind->slow || r.pinned.is > 0 || now - max(n.stood, n.began) <= device.kind->cycle)
+		return 1;
+	return min(max(r.draw.is, 0.f) + r.margin() * (n.job->phase == resting ? 1 : 2), 1.f);
 }
 
 inline void Enclave::publish(int now, Node &n) {

@@ -40,12 +40,15 @@ func (n *Node) probe(now clock.Time) float32 {
 	return 0
 }
 
-// most is the second guard: a node that is seen to idle, with no job or no part in one, holds few watts. Most of a machine can be in that state
-// at once, so a wrong guess costs most there. While watts are scarce, and in each rest that finds it free, it has no more than a probe, if that finds a rise in good time.
-func (n *Node) most(now clock.Time) float32 {
+// most is the second guard: a node that is seen to need few watts holds few.
+func (n *Node) most(now clock.Time) float32 { return min(n.mostIfIdle(), n.mostIfSteady(now)) }
+
+// mostIfIdle is for nodes with no job. Most of a machine can idle at once, so a wrong guess costs most there.
+// While watts are scarce, and in each rest that finds it free, such a node has no more than a probe, if that finds a rise in good time.
+func (n *Node) mostIfIdle() float32 {
 	r := &n.last
 	switch draw := max(r.draw, r.meanDraw); {
-	case n.job.key != 0 && !n.isIdleRank(now) || r.at <= n.began:
+	case n.job.key != 0 || r.at <= n.began:
 		return 1
 	case (n.job.enclave.scarce || n.job.phase == resting && r.pinned == 0) && !n.device.slow && draw <= r.error+leastMargin:
 		return r.margin()
@@ -55,9 +58,14 @@ func (n *Node) most(now clock.Time) float32 {
 	return 1
 }
 
-// isIdleRank reports whether the node has idled for longer than a dip or a wait explains. Its job's other nodes would hold it high.
-func (n *Node) isIdleRank(now clock.Time) bool {
-	return !n.device.slow && n.last.pinned == 0 && now.Sub(max(n.worked, n.began)) > n.device.cycle
+// mostIfSteady holds a free node near its draw, once that has stood still for longer than a dip or a wait explains.
+// The networks would take a job's lighter nodes for ones that wait, and keep them as high as the others.
+func (n *Node) mostIfSteady(now clock.Time) float32 {
+	r := &n.last
+	if n.device.slow || r.pinned > 0 || now.Sub(max(n.stood, n.began)) <= n.device.cycle {
+		return 1
+	}
+	return min(max(r.draw, 0)+r.margin()*(1+is(n.job.phase != resting)), 1)
 }
 
 // mayTilt is the third guard: a job whose nodes have nearly all been pinned throughout gets equal shares. Its readings then

@@ -94,13 +94,15 @@ func TestAnIdleNodeHoldsFewWattsWhateverTheNetworksSay(t *testing.T) {
 	}
 }
 
-func TestAnIdleNodeOfAJobHoldsFewWattsWhateverTheNetworksSay(t *testing.T) {
-	b := newBenchOf("inband", 1, 20)
-	if want := b.draw(1200, 30, 20); want > 1390 {
-		t.Errorf("an idle node wants %v", want)
-	}
-	if want := b.draw(2500, 5, 1); want < 2500 {
-		t.Errorf("once it works, it is held to %v", want)
+func TestASteadyNodeOfAJobStaysNearItsDrawWhateverTheNetworksSay(t *testing.T) {
+	for _, demand := range []power.Watts{1200, 1900} {
+		b := newBenchOf("inband", 1, 20)
+		if want := b.draw(demand, 30, 20); want > demand+190 {
+			t.Errorf("a node that draws %v wants %v", demand, want)
+		}
+		if want := b.draw(2500, 3, 1); want < 2500 {
+			t.Errorf("once it works harder, it is held to %v", want)
+		}
 	}
 }
 

@@ -32,7 +32,7 @@
 - [A parallel job ran at half speed while a low job had its watts](parallel-job-held-back.md)
 - [Slow enclaves kept a dip's watts from quick ones](reuse-beside-slow-enclaves.md)
 - [A takeover cut a steady job by a tenth](takeover-cuts-steady-job.md)
-- [An idle node of a job kept watts for good](idle-rank-follows-its-job.md)
+- [A job's lighter nodes kept watts for good](light-rank-follows-its-job.md)
 - [A job's idle ranks kept taking its busy ranks' watts](idle-ranks-strand-watts.md)
 - [Nodes of an unannounced job waited a minute for watts that nobody used](unannounced-job-waits-a-minute.md)
 - [A later maximum broke a minimum](later-maximum-breaks-a-minimum.md)
