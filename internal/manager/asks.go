@@ -121,10 +121,16 @@ func (n *member) cutTo(now clock.Time, headroom power.Watts) {
 }
 
 // sumAsks ends each pass. The slack covers raises that are made while a lower offer is on its way.
-func (e *enclave) sumAsks() {
+func (e *enclave) sumAsks(now clock.Time) {
+	if e.letsStay {
+		e.sumOverdue(now)
+	}
 	for _, l := range e.limits {
 		if l.ask = (wire.Ask{}); e.asks && l.pool.Shared() {
 			l.ask = wire.Ask{Watts: e.sumTargets(l) + max(l.pool.Slack(), 1), Held: l.Held()}
+			if e.letsStay && len(l.budgeted) == 0 {
+				l.markPatience()
+			}
 		}
 	}
 }

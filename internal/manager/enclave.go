@@ -82,7 +82,7 @@ func (e *enclave) receiveOffer(now clock.Time, o *wire.Offer) {
 	e.setRampRate(now, o.Ramp)
 	e.level, e.nodes, e.proving, e.tight, e.quick = o.Level, int(o.Nodes), o.Proving, o.Tight, o.Quick
 	e.loose = o.Loose
-	e.followOffer(wire.PartOffer{Part: wire.Whole, Headroom: o.Headroom, Share: o.Share, Held: o.Held, Shared: true, Level: o.Level, Scarce: o.Scarce, Short: o.Short, Excess: o.Excess})
+	e.followOffer(wire.PartOffer{Part: wire.Whole, Headroom: o.Headroom, Share: o.Share, Held: o.Held, Shared: true, Level: o.Level, Scarce: o.Scarce, Short: o.Short, Pressed: o.Pressed, Excess: o.Excess})
 	e.forgetStalePaces(now)
 	for _, p := range o.Parts {
 		e.followOffer(p)

@@ -22,11 +22,13 @@ type limit struct {
 	stuck   power.Watts // held by the members that do not answer
 	wide    power.Watts // as Pool.Scarce takes it; 0 unless some of its nodes are quicker
 	scarce  bool        // as in wire.Offer. The root says so of a shared limit, and each sweep of any other
+	overdue power.Watts // see overdue.go
 	starves bool        // it had no room for a member that has waited long, in the last pass
 
 	// From the newest offer that had it.
 	promised power.Watts // what the offer will rise to
 	level    water.Level // the root's, if it divides the limit
+	pressed  bool        // as in wire.Offer
 
 	within   stuckSums   // of the nearest shared limits within, as of the last summary
 	ask      wire.Ask    // as of the last pass
@@ -61,6 +63,7 @@ func (e *enclave) followLimits() {
 func (e *enclave) followOffer(o wire.PartOffer) {
 	l := e.byPart[o.Part]
 	l.promised, l.counted = max(o.Share, o.Headroom), o.Held
+	l.pressed = o.Pressed && o.Shared
 	l.lowering = o.Excess > 0 || o.OverLimit
 	l.pool.SetRoot(o.Shared, o.Level)
 	if o.Shared {

@@ -158,7 +158,7 @@ func (e *enclave) pass(now clock.Time) {
 	e.lower(now)
 	e.moveBudgeted(now)
 	e.raise(now)
-	e.sumAsks()
+	e.sumAsks(now)
 	e.unshared, e.upkeepDue = 0, now
 }
 

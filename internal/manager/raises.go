@@ -28,11 +28,13 @@ type raises struct {
 }
 
 type raise struct {
-	lacks   power.Watts
-	starves clock.Time // when it will have waited twice as long as a cut may take; 0 if it does not wait
-	limits  []*limit   // the node's
-	nearly  bool       // it is nearly satisfied
-	lone    bool       // no other node of the enclave is in an announced job with it
+	lacks    power.Watts
+	since    clock.Time // see overdue.go
+	patience time.Duration
+	starves  clock.Time // when it will have waited twice as long as a cut may take; 0 if it does not wait
+	limits   []*limit   // the node's
+	nearly   bool       // it is nearly satisfied
+	lone     bool       // no other node of the enclave is in an announced job with it
 }
 
 // rank is lower for a node that gets room sooner. It is one number, since those sort quickly, and its low bits are the node's place.
@@ -53,18 +55,21 @@ func (n *member) awaitRoom(now clock.Time) {
 		all.fresh.remove(n.rosterPlace)
 		return
 	}
-	*r = raise{lacks, cmp.Or(r.starves, now.Add(2*(n.settling()+overdue))), n.limits, lacks < n.Range.Span()/8 && n.Floor+share == n.want(), n.estimate.Alone()}
+	*r = raise{
+		lacks: lacks, since: r.waitingSince(now, lacks), patience: n.patience(lacks), starves: cmp.Or(r.starves, now.Add(2*(n.settling()+overdue))),
+		limits: n.limits, nearly: lacks < n.Range.Span()/8 && n.Floor+share == n.want(), lone: n.estimate.Alone(),
+	}
 	all.waiting.add(n.rosterPlace)
 	all.fresh.add(n.rosterPlace)
 }
 
-// ranked returns the waiting nodes in their order.
-func (all *raises) ranked(now clock.Time) []rank {
+// ranked returns the nodes that go first, and then those of the other waiting nodes whose turn it is, in their order.
+func (all *raises) ranked(now clock.Time, hasTurn func(*raise) bool) []rank {
 	all.order = all.order[:0]
 	for place := range all.waiting.all {
 		if r := &all.byPlace[place]; r.nearly && (r.lone || now > r.starves) {
 			all.order = append(all.order, first+rank(place))
-		} else {
+		} else if hasTurn(r) {
 			all.order = append(all.order, -rank(r.lacks)*maxRoster+rank(place))
 		}
 	}
@@ -98,9 +103,11 @@ func (e *enclave) raise(now clock.Time) {
 		return
 	}
 	e.noteStarving(now)
+	e.raiseOverdue(now)
+	hasTurn := func(r *raise) bool { return !e.letsStay || r.isOverdue(now) || !r.givesWay() }
 	// Room is left over if nodes rise into watts that they still hold, or if a circuit keeps them from their parts.
 	for round, left := 0, power.Max; left > 0 && !e.whole().isFull(); round++ {
-		ranked := e.raises.ranked(now)
+		ranked := e.raises.ranked(now, hasTurn)
 		if left = 0; round < evenRounds {
 			left = e.raises.evenLack(ranked, e.whole().room())
 		}

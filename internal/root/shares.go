@@ -120,14 +120,15 @@ func (b *budget) aimAt(watts power.Watts, share func(i int) (power.Watts, bool))
 		ask := allocate.Ask{Has: n.Offer(), Target: n.Offer()}
 		if target, known := share(i); known {
 			ask.Target, ask.Asks, ask.Held = target, n.use.Ask.Watts, n.use.Ask.Held
-			ask.Fixed = n.Reserve()
+			ask.Fixed, ask.MayWait = n.Reserve(), n.use.Ask.MayWait()
 		}
 		if h := n.enclave.Hall; h != nil && h.Unshared { // its lower base is enforced once it is down to its share
 			ask.Asks = 0
 		}
 		b.asks = append(b.asks, ask)
 	}
-	b.asked, b.Short = allocate.Ration(b.asks, watts, len(b.lines) > 0 && b.lines[0].enclave.leader.cap.someBudget)
+	rations := allocate.Ration(b.asks, watts)
+	b.asked, b.Short, b.Pressed = rations.Asked, rations.Short, rations.Pressed && len(b.lines) > 0 && b.lines[0].enclave.leader.cap.mayPress()
 	for i, n := range b.lines {
 		n.Aim(b.asks[i].Target)
 	}

@@ -43,3 +43,6 @@ func (l *leader) followTightness(now clock.Time) {
 func (l *leader) isLoose() bool {
 	return l.cap.nextLook != 0 && !l.cap.someQuick && l.state.Schedule.Ramp == 0 && !l.books.HasReserves() && l.state.Overdraws().Machines == 0
 }
+
+// mayPress reports whether raises may be told to give way. Those of nodes with budgets of writes are all due at once, and would hold the others up for good.
+func (t *tightness) mayPress() bool { return !t.someBudget }

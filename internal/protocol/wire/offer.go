@@ -26,6 +26,7 @@ type Offer struct {
 	Quick     bool // some devices settle quickly; it may be left unset if all do
 	Holds     bool // some member has a Hold
 	Short     bool // raises wait for watts that some nodes have above their shares; see Use.Ask
+	Pressed   bool // overdue raises find no watts, so newer ones should give way; see Ask.Patient
 	Loose     bool // nodes on slow devices may stay near their shares, and ask for the difference
 
 	Wired        uint64 // the oldest roster that says which nodes are in these parts
@@ -54,7 +55,7 @@ func (m *Offer) fields(c *codec) {
 	c.watts(&m.Held)
 	m.Confirmed.fields(c)
 	c.level(&m.Level)
-	c.flags(&m.Inspect, &m.Ramping, &m.Proving, &m.Scarce, &m.Tight, &m.Holds, &m.Quick, &m.Short, &m.Loose)
+	c.flags(&m.Inspect, &m.Ramping, &m.Proving, &m.Scarce, &m.Tight, &m.Holds, &m.Quick, &m.Short, &m.Loose, &m.Pressed)
 	number(c, &m.Wired)
 	number(c, &m.First)
 	number(c, &m.Total)
@@ -80,6 +81,7 @@ type PartOffer struct {
 	OverLimit bool
 	Scarce    bool // as in an Offer, under a shared circuit
 	Short     bool // likewise
+	Pressed   bool // likewise
 }
 
 func (p *PartOffer) fields(c *codec) {
@@ -87,7 +89,7 @@ func (p *PartOffer) fields(c *codec) {
 	c.watts(&p.Headroom)
 	c.watts(&p.Share)
 	c.watts(&p.Held)
-	c.flags(&p.Shared, &p.OverLimit, &p.Scarce, &p.Short)
+	c.flags(&p.Shared, &p.OverLimit, &p.Scarce, &p.Short, &p.Pressed)
 	c.level(&p.Level)
 	c.watts(&p.Excess)
 }

@@ -140,7 +140,7 @@ type Use struct {
 	// parts within, and counts each other one only up to its offer.
 	Wants *water.Curve
 	Level water.Level // at which its offer holds its nodes back; water.Top if it does not
-	Ask   Ask         // zero unless Wants is set, and some of its nodes have budgets of writes
+	Ask   Ask         // zero unless Wants is set, and its nodes do not follow every change of their shares
 
 	// StuckWithin is the sum of the Stuck of the nearest shared parts within. Those are told of apart, and perhaps
 	// later, so only the rest of Stuck is as old as Wants. It is zero unless Wants is set.
@@ -156,8 +156,11 @@ func (u *Use) fields(c *codec) {
 	if c.decoding || u.Ask != (Ask{}) || u.StuckWithin != 0 { // a HallSummary has no room even for zeros
 		u.Ask.fields(c)
 	}
-	if c.decoding || u.StuckWithin != 0 {
+	if c.decoding || u.StuckWithin != 0 || u.Ask.Patient != 0 {
 		c.watts(&u.StuckWithin)
+	}
+	if c.decoding || u.Ask.Patient != 0 {
+		number(c, &u.Ask.Patient)
 	}
 }
 

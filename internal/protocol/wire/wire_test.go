@@ -115,7 +115,10 @@ func (f filler) fillForHalls(v reflect.Value) {
 			}
 		}
 	case *Ask:
-		*p = Ask{power.Watts(f.upTo(maxAsk)), power.Watts(f.upTo(maxAsk))}
+		*p = Ask{power.Watts(f.upTo(maxAsk)), power.Watts(f.upTo(maxAsk)), uint8(f.upTo(patientSteps))}
+	case *HallAsk:
+		f.fillKind(v)
+		p.Ask.Patient = 0
 	case *Fraction:
 		*p = Fraction(f.upTo(wholeFraction))
 	case *JobPartList:

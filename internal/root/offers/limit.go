@@ -29,10 +29,11 @@ type Limit struct {
 
 // Advice is what the sharing policy tells the managers, as in wire.PartOffer. It passes through with the offers, and allows nothing.
 type Advice struct {
-	Shared bool // the lines' targets follow what they want
-	Level  water.Level
-	Scarce bool
-	Short  bool // as in wire.Offer
+	Shared  bool // the lines' targets follow what they want
+	Level   water.Level
+	Scarce  bool
+	Short   bool // as in wire.Offer
+	Pressed bool // likewise
 }
 
 // Headroom returns the watts that the committed state leaves above the floors.

@@ -65,7 +65,7 @@ func (n *Line) sendable() power.Watts { return min(n.saved.Offer, n.proposed) }
 func (n *Line) next() wire.PartOffer {
 	o := n.sent
 	o.Part, o.Headroom, o.Share, o.Shared = n.part, min(n.Offer(), n.sendable()), n.target, n.limit.Shared
-	o.Short = n.limit.Short && n.Asks
+	o.Short, o.Pressed = n.limit.Short && n.Asks, n.limit.Pressed && n.Asks
 	// A new circuit's offers are a guess, and may be above what their parts hold. One part
 	// would then rise while another had yet to fall, and pass a limit that the circuit was under.
 	o.OverLimit = n.part != wire.Whole && !n.limit.ledger.Fits() || n.limit.excess() > 0

@@ -97,7 +97,7 @@ func (e *Enclave) Send(now clock.Time, to netip.AddrPort, why Reason, o wire.Off
 	}
 	o.Tenure, o.Leader, o.Seq, o.Confirmed = t.Tenure, b.fence, b.seq, confirmed.Renewal
 	o.Headroom, o.Share, o.Held, o.Excess, o.Level, o.Scarce = whole.Headroom, whole.Share, whole.Held, whole.Excess, whole.Level, whole.Scarce
-	o.Short = whole.Short
+	o.Short, o.Pressed = whole.Short, whole.Pressed
 	o.Wired, o.Total, o.Since, o.Holds = e.saved.Wired, uint32(len(parts)), since, e.Hold() != 0
 	t.offer, t.offered, t.withheld = o, now, 0
 	for t.offer.First, t.offer.Parts = range wire.Pages(parts) {
