@@ -36,10 +36,11 @@ type Abridger struct {
 	unread   int            // so many of the first lines; it reads from the last, as the state does
 	rest     []ListedJob    // the lines that stay, the last first
 	lastLine map[string]int // of each job, which wins
-	sought   bool           // over has been filled
-	over     []string       // the jobs that parts have yet to end
-	blocked  map[int]bool   // the places of nodes on which a line that stays starts a job; no older line may do so before it
-	step     int            // stepNodes, except in tests
+	requeued map[string]bool
+	sought   bool         // over has been filled
+	over     []string     // the jobs that parts have yet to end
+	blocked  map[int]bool // the places of nodes on which a line that stays starts a job; no older line may do so before it
+	step     int          // stepNodes, except in tests
 }
 
 // NewAbridger takes a request that names that many nodes, and a recent JobWork. It returns nil unless that is a list which may take long, and each of its lines is valid.
@@ -48,7 +49,10 @@ func NewAbridger(r Request, nodes, jobWork int) *Abridger {
 		return nil
 	}
 	r.Notes.Ended = maps.Clone(r.Notes.Ended)
-	a := &Abridger{list: r, unread: len(r.Jobs), lastLine: make(map[string]int, len(r.Jobs)), blocked: map[int]bool{}, step: stepNodes}
+	a := &Abridger{list: r, unread: len(r.Jobs), lastLine: make(map[string]int, len(r.Jobs)), requeued: map[string]bool{}, blocked: map[int]bool{}, step: stepNodes}
+	for _, j := range r.Notes.Requeued {
+		a.requeued[j.Line.Name] = true
+	}
 	for i, line := range r.Jobs {
 		a.lastLine[line.Name] = i
 	}
@@ -138,7 +142,7 @@ func (a *Abridger) judge(find *finder, line ListedJob, deferred bool, ahead int)
 // mayStartAhead takes how many jobs the present part starts already.
 func (a *Abridger) mayStartAhead(s *State, job string, places []int, ahead int) bool {
 	notes := &a.list.Notes
-	dated := notes.Ran[job] != 0 || notes.Ended[job] != 0 || notes.Began[job] != 0 && s.Runs.LastList.Epoch == s.Epoch
+	dated := notes.Ran[job] != 0 || notes.Ended[job] != 0 || a.requeued[job] || notes.Began[job] != 0 && s.Runs.LastList.Epoch == s.Epoch
 	hasRoom := len(s.jobs)+ahead+a.unread+len(a.rest) < MostJobs(len(s.nodes)) // though those that are over have not ended yet
 	return !dated && hasRoom && (len(a.blocked) == 0 || !slices.ContainsFunc(places, func(place int) bool { return a.blocked[place] }))
 }

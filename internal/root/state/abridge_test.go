@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"wattlease/internal/base/power"
+	"wattlease/internal/base/ranges"
+	"wattlease/internal/root/billing"
 )
 
 // describeJobs says which jobs each node has and in what order, and what the bills know of each job's time.
@@ -146,4 +148,38 @@ func TestNoPartOfAListWithABadLineIsSaved(t *testing.T) {
 	if s.ask(list, Invalid); s.JobCount() != 0 {
 		t.Errorf("%d jobs run", s.JobCount())
 	}
+}
+
+// inParts saves a list as the leader saves a long one.
+func (d *dated) inParts(second float64, list Request) {
+	list.At = atSecond(second)
+	a := NewAbridger(list, MaxNodes, 0)
+	for !a.Done() {
+		if part := a.Step(d.State); part != nil {
+			d.do(second, *part)
+		}
+	}
+	d.do(second, a.Rest())
+}
+
+func TestAPartDatesAJobThatOnlyAFileHadFromTheRestore(t *testing.T) {
+	d := newDated(t)
+	d.restoreAt(60)
+	copied := billing.Record{Label: billing.Label{Key: billing.Key{ID: "7", Started: atSecond(10)}}, Nodes: 4, Lasted: 20_000, Sums: billing.Sums{Had: 80_000}}
+	d.Apply(d.Revision-d.Base+1, Command{Bills: &billing.Entry{Inherited: []billing.Inheritance{{Record: copied, Epoch: 1, On: ranges.Of(1, 2, 3, 4)}}}})
+	list := listOf(seven)
+	list.Notes.Began = map[string]int64{"7": atSecond(10)}
+	d.inParts(90, list)
+	d.want("10-30 60-")
+}
+
+func TestALongListDoubtsTheRunBeforeARequeue(t *testing.T) {
+	d := newDated(t)
+	d.start(10)
+	d.do(20, Request{Kind: StartJob, Name: "guest", Nodes: seven.Nodes})
+	d.end(30)
+	list := listOf(seven)
+	list.Notes.Requeued = []Requeue{{Line: seven, At: atSecond(30), Nodes: 4}}
+	d.inParts(40, list)
+	d.want("10-30[20-30] 40-")
 }

@@ -73,6 +73,20 @@ func (s *State) startOfListed(r *Request, id string) int64 {
 	return min(max(began, s.book.DateOf(s.book.KnownSince)), r.At)
 }
 
+// datePart dates those of a part's jobs that startOfListed could not. The rest of the list passes them over, as it does any job that is newer than itself.
+func (s *State) datePart(part *Request, started []*Job) {
+	list := s.listOf(part, nil)
+	list.Began = map[string]int64{}
+	for _, j := range started {
+		if began := part.Notes.Began[j.Name]; began != 0 && j.At == part.At {
+			list.Began[j.Name] = began
+		}
+	}
+	if len(list.Began) > 0 && s.Format() >= Format7 {
+		s.dateList(list)
+	}
+}
+
 // listOf describes a list, or a part of one, that has ended some jobs.
 func (s *State) listOf(r *Request, ended []*Job) *bookkeeping.List {
 	notes := &r.Notes

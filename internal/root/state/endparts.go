@@ -18,11 +18,8 @@ func (a *Abridger) findOver(s *State) (over []string) {
 	for _, id := range notes.EndedHeld {
 		special[id] = true
 	}
-	for _, j := range notes.Requeued {
-		special[j.Line.Name] = true
-	}
 	for id, j := range s.jobs {
-		if _, listed := a.lastLine[id]; !listed && j.Started <= a.list.AsOf && !special[id] && notes.Ran[id] == 0 && notes.Began[id] == 0 {
+		if _, listed := a.lastLine[id]; !listed && j.Started <= a.list.AsOf && !special[id] && !a.requeued[id] && notes.Ran[id] == 0 && notes.Began[id] == 0 {
 			over, work = append(over, id), work+j.Size()+lineNodes
 		}
 	}

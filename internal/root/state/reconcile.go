@@ -74,7 +74,10 @@ func (s *State) planReconcile(r *Request) (func(), *Refusal) {
 		}
 	}
 	if r.Notes.Abridged.Part {
-		return start, s.checkJobCount(len(s.jobs) + len(plan.starts))
+		return func() {
+			start()
+			s.datePart(r, plan.starts)
+		}, s.checkJobCount(len(s.jobs) + len(plan.starts))
 	}
 	over := func(j *Job) bool { return !plan.kept[j] && !plan.resized[j] && j.Started <= asOf }
 	unexplained := func(j *Job) bool { return over(j) && r.Notes.Ended[j.Name] == 0 }
