@@ -57,7 +57,7 @@ func (r Region) equals(other Region) bool {
 // mayBeAnothers reports whether another run has a better claim to any of a sum's time. It may have been dated there since.
 func (b *Book) mayBeAnothers(r *Run, a asideSum) bool {
 	return slices.ContainsFunc(a.On, func(region Region) bool {
-		neighbours, _, known := b.index.near(region, Forever)
+		neighbours, known := b.index.near(region)
 		outranks := func(other *Run) bool { return other != r && other.everOutranks(r) }
 		taken := func(t Region) bool { return t.meets(region) }
 		return !known || slices.ContainsFunc(neighbours, outranks) || slices.ContainsFunc(r.taken(), taken)

@@ -53,20 +53,46 @@ func (c *cells) put(now clock.Time, key cellKey, heard heardCell) {
 	c.newer[key] = heard
 }
 
-// askOnce asks one part of a question, unless another job has. It reports whether it has given the question that job's answer.
-func (c *Collector) askOnce(q *question, asked wire.Question) (answered bool) {
-	if key, isCell := cellOf(&asked); isCell {
-		heard, found := c.cells.find(key)
-		if heard.said != nil {
-			c.work += visitWork / 30
-			return c.offer(c.now, q, heard.said, heard.circuits)
+// takeKeptCells gives a question the cells that have been answered for other jobs, and reports whether there were any.
+func (c *Collector) takeKeptCells(q *question) (taken bool) {
+	var paid payment
+	pay := func() {
+		if paid.Length() > 0 {
+			q.take(c.now, &paid)
+			paid, taken = payment{}, true
 		}
-		if found && c.now.Sub(heard.asked) < leastRepeat {
-			return false
+	}
+	for _, m := range q.missing {
+		for _, p := range q.portions {
+			own := Region{p.nodes, p.common(m.Period)}
+			if !p.crowded || !own.meets(m) {
+				continue
+			}
+			if p.nodes.Size() > 1 {
+				own = own.common(m)
+			}
+			key, isCell := cellOf(new(q.about(Region{own.Nodes, p.asked(own.Period)}, cell)))
+			if heard, _ := c.cells.find(key); isCell && heard.said != nil {
+				if paid.Length() > 0 && (paid.Until != own.From || paid.Nodes[0] != key.node) {
+					pay()
+				}
+				paid.add(c.book, heard.said, heard.circuits, own, p.fraction)
+				c.work += visitWork / 100
+			}
+		}
+		pay()
+	}
+	return taken
+}
+
+// askOnce asks one part of a question, unless another job just has.
+func (c *Collector) askOnce(asked wire.Question) {
+	if key, isCell := cellOf(&asked); isCell {
+		if heard, found := c.cells.find(key); found && (heard.said != nil || c.now.Sub(heard.asked) < leastRepeat) {
+			return
 		}
 		c.cells.put(c.now, key, heardCell{asked: c.now})
 	}
 	c.work += visitWork * (1 + asked.Nodes.Size()/wire.MaxAsked)
 	c.ask(asked)
-	return false
 }

@@ -60,7 +60,8 @@ type Collector struct {
 	took  time.Duration
 	entry Entry
 
-	visited map[uint64]bool // by Run.Serial
+	visited map[uint64]int64 // by Run.Serial, up to when the entry has its counts
+	found   []*lodger        // storage for a search
 }
 
 type staleRun struct {
@@ -106,6 +107,7 @@ func NewCollector(book *Book, ask func(wire.Question)) *Collector {
 	c := &Collector{book: book, ask: ask, accounts: map[uint64]*account{}}
 	for _, r := range book.runs() {
 		c.wake(r)
+		c.outline(r)
 		c.extendSurvey(r, r.Unsurveyed)
 	}
 	return c
@@ -115,6 +117,7 @@ func NewCollector(book *Book, ask func(wire.Question)) *Collector {
 func (c *Collector) Applied() {
 	for _, r := range c.book.changed {
 		c.wake(r)
+		c.outline(r)
 	}
 	for _, r := range c.book.forgotten {
 		if a := c.accounts[r.Serial]; a != nil {
@@ -194,29 +197,25 @@ func (a *account) allQuestions() []*question {
 func (c *Collector) offer(now clock.Time, q *question, said *wire.Answer, circuits []Hold) (taken bool) {
 	own, fraction, lacked := q.partOf(Region{said.Nodes, Period{said.From, said.Until}})
 	if taken = lacked && q.Job == said.Job; taken {
-		c.take(now, q, said, circuits, own, fraction)
+		var paid payment
+		paid.add(c.book, said, circuits, own, fraction)
+		q.take(now, &paid)
 	}
 	return taken
 }
 
-// take gives a question its own part of an answer, of which it pays a fraction.
-func (c *Collector) take(now clock.Time, q *question, said *wire.Answer, circuits []Hold, own Region, fraction float64) {
-	if q.missing = q.missing.without(own); len(q.answers) == 0 {
+// take gives a question a part of what it lacks.
+func (q *question) take(now clock.Time, paid *payment) {
+	if q.missing = q.missing.without(paid.Region); len(q.answers) == 0 {
 		q.heard = now
 	}
-	i := slices.IndexFunc(q.answers, func(other answer) bool { return other.Period == own.Period })
+	i := slices.IndexFunc(q.answers, func(other answer) bool { return other.Period == paid.Period })
 	if i < 0 {
-		i, q.answers = len(q.answers), append(q.answers, answer{Region: own})
+		i, q.answers = len(q.answers), append(q.answers, answer{Region: paid.Region})
 	}
-	sum, part := &q.answers[i], float64(own.Length())/float64(said.Until-said.From)
-	sum.Nodes, sum.known = sum.Nodes.Union(own.Nodes), append(sum.known, circuits...)
-	if said.AtMaximum > 0 && c.book.Format6 {
-		sum.known = append(sum.known, Hold{Code: cause.JobMax, Name: said.Maximum.String(), NodeMillis: times(said.AtMaximum, part)})
-	}
-	tally := q.scale(said.Tally, part, fraction)
-	if sum.tally.Join(&tally); fraction < 1 {
-		sum.shared += tally.Millis
-	}
+	sum, tally := &q.answers[i], paid.rounded(&q.crumbs)
+	sum.Nodes, sum.known, sum.shared = sum.Nodes.Union(paid.Nodes), append(sum.known, paid.known...), sum.shared+paid.shared
+	sum.tally.Join(&tally)
 	q.joinPortions()
 }
 
@@ -231,7 +230,7 @@ func (c *Collector) NextTurn() clock.Time {
 // Turn asks the questions that are due, at one of the book's times. If it returns an entry, that must be applied before the next turn.
 func (c *Collector) Turn(now clock.Time, at int64) *Entry {
 	const inheritedPerEntry, yieldsPerEntry = 500, 100
-	c.now, c.time, c.work, c.visited = now, at, 0, map[uint64]bool{}
+	c.now, c.time, c.work, c.visited = now, at, 0, map[uint64]int64{}
 	first := min(len(c.inherited), inheritedPerEntry)
 	c.entry, c.inherited = Entry{Inherited: c.inherited[:first]}, c.inherited[first:]
 	first = min(len(c.yielding), yieldsPerEntry)
@@ -259,8 +258,9 @@ func (c *Collector) Turn(now clock.Time, at int64) *Entry {
 func (c *Collector) visitDue() {
 	for began := c.stopwatch(); len(c.rota) > 0 && c.rota[0].due <= c.now && c.work < turnWork; {
 		a := c.rota[0]
-		c.work, c.visited[a.run.Serial] = c.work+visitWork, true
-		if a.due = max(c.visit(a), c.now+1); a.due == clock.Never {
+		c.work, c.visited[a.run.Serial] = c.work+visitWork, 0
+		a.due = max(c.visit(a), c.now+1)
+		if c.outline(a.run); a.due == clock.Never {
 			c.drop(a)
 		} else {
 			heap.Fix(&c.rota, a.place)
@@ -302,7 +302,7 @@ func (c *Collector) visit(a *account) clock.Time {
 	}
 	a.questions = slices.DeleteFunc(a.questions, func(q *question) bool { return !q.isOwed(r) })
 	for _, q := range a.questions {
-		if len(q.answers) > 0 && (len(q.missing) == 0 || c.now.Sub(q.heard) >= gathering) {
+		if c.takeKeptCells(q); len(q.answers) > 0 && (len(q.missing) == 0 || c.now.Sub(q.heard) >= gathering) {
 			owed = c.count(r, q, owed)
 		}
 	}
@@ -343,20 +343,27 @@ func (c *Collector) count(r *Run, q *question, owed regions) regions {
 		if !q.isCrowded() { // or the run's fraction is only known by the cell, and so is its peak
 			c.doubtPeak(r, &count)
 		}
-		c.entry.Counts, owed = append(c.entry.Counts, count), owed.without(a.Region)
+		c.enter(count)
+		owed = owed.without(a.Region)
 	}
 	q.answers, q.began, q.repeat = nil, c.now, c.now
 	return owed
 }
 
+// enter puts a count into the entry.
+func (c *Collector) enter(count Count) {
+	c.entry.Counts, c.visited[count.Run] = append(c.entry.Counts, count), max(c.visited[count.Run], count.Until)
+}
+
 // pursue asks a question if that is due, and returns when it next needs a visit.
 func (c *Collector) pursue(r *Run, q *question) clock.Time {
 	if c.now >= q.repeat {
+		if c.takeKeptCells(q) && len(q.missing) == 0 {
+			return c.now // to be counted
+		}
 		for _, asked := range q.toAsk() {
 			asked.Run = r.Serial
-			if c.askOnce(q, asked) && len(q.missing) == 0 {
-				return c.now // to be counted
-			}
+			c.askOnce(asked)
 		}
 		q.repeat = c.now.Add(min(max(c.now.Sub(q.began)/8, leastRepeat), mostRepeat))
 	}

@@ -8,7 +8,7 @@ func (b *Book) UndateShared(r *Run, since int64) {
 		return
 	}
 	p, from := Period{max(b.timeOf(since), r.From), r.Until}, r.Until
-	neighbours, _, _ := b.index.near(Region{r.lastNodes(), p}, Forever)
+	neighbours, _ := b.index.near(Region{r.lastNodes(), p})
 	for _, other := range neighbours {
 		if other != r {
 			from = min(from, max(other.From, p.From))
@@ -27,7 +27,7 @@ func (b *Book) succeeds(r, other *Run) bool {
 // disturbSuccessors has those that a run outranks counted again. Call it before and after Undated changes.
 func (b *Book) disturbSuccessors(r *Run) {
 	for _, doubted := range r.stayed(r.Undated) {
-		neighbours, _, _ := b.index.near(doubted, Forever)
+		neighbours, _ := b.index.near(doubted)
 		for _, next := range neighbours {
 			if !b.succeeds(next, r) || !r.everOutranks(next) {
 				continue

@@ -2,6 +2,7 @@ package billing
 
 import (
 	"iter"
+	"math/bits"
 	"slices"
 	"sort"
 
@@ -18,17 +19,67 @@ const floodPerNode = 128
 type index map[uint32]*block
 
 type block struct {
-	running []tenant
-	ended   []tenant // in the order of Run.Closed
-	revived []tenant // those of both that may have stakes where they have no stay; see unseenTime
+	wide    tenants[struct{}]
+	lodgers [blockSize]*tenants[outline] // the runs that have only ever had one node, by that
+	lodged  uint32                       // a bit for each node that has any
+	running int                          // of both kinds
+
+	revived []tenant[struct{}] // those of both that may have stakes where they have no stay; see unseenTime
+}
+
+// tenants are the runs in a block, or on a node.
+type tenants[About any] struct {
+	running []tenant[About]
+	ended   []tenant[About] // in the order of Run.Closed
 }
 
 // tenant is a run in one block. It repeats what a search asks first, since each run lies elsewhere in memory.
-type tenant struct {
+type tenant[About any] struct {
+	about  About
 	run    *Run
 	nodes  uint32 // a bit for each of the block's that it has ever had
 	closed int64
 	Period
+}
+
+type lodger = tenant[outline]
+
+func (all *tenants[About]) listFor(r *Run) *[]tenant[About] {
+	if r.Ended == 0 {
+		return &all.running
+	}
+	return &all.ended
+}
+
+func (all *tenants[About]) add(r *Run, bits uint32) {
+	list := all.listFor(r)
+	*list = append(*list, tenant[About]{run: r, nodes: bits, closed: r.Closed, Period: r.Period})
+}
+
+// placeOf returns that of a run in its list.
+func (all *tenants[About]) placeOf(r *Run) (place int) {
+	list := *all.listFor(r)
+	if r.Ended != 0 {
+		place = len(list) - len(all.closedAfter(r.Closed-1))
+	}
+	for list[place].run != r {
+		place++
+	}
+	return place
+}
+
+func (all *tenants[About]) remove(r *Run) {
+	list := all.listFor(r)
+	*list = withoutItem(*list, all.placeOf(r))
+}
+
+func (all *tenants[About]) closedAfter(at int64) []tenant[About] {
+	return all.ended[sort.Search(len(all.ended), func(i int) bool { return all.ended[i].closed > at }):]
+}
+
+// since returns two lists, which have all that may have run after some time.
+func (all *tenants[About]) since(at int64) [2][]tenant[About] {
+	return [...][]tenant[About]{all.running, all.closedAfter(at)}
 }
 
 // eachBlock yields the number of each block that has any of the nodes, and a bit for each of those.
@@ -54,13 +105,6 @@ func eachBlock(nodes ranges.Set) iter.Seq2[uint32, uint32] {
 	}
 }
 
-func (b *block) listFor(r *Run) *[]tenant {
-	if r.Ended == 0 {
-		return &b.running
-	}
-	return &b.ended
-}
-
 // allNodes returns those that the run has ever had.
 func (r *Run) allNodes() (nodes ranges.Set) {
 	for _, s := range r.Stays {
@@ -72,27 +116,67 @@ func (r *Run) allNodes() (nodes ranges.Set) {
 func (x index) add(r *Run) {
 	nodes := r.allNodes()
 	blocks := make([]uint32, 0, nodes.Size()/blockSize+1)
+	if r.lodges = nodes.Size() == 1; r.lodges {
+		r.lodging = nodes[0]
+	}
 	for n, bits := range eachBlock(nodes) {
 		b := x[n]
 		if b == nil {
 			b = new(block)
 			x[n] = b
 		}
-		list := b.listFor(r)
-		*list, blocks = append(*list, tenant{r, bits, r.Closed, r.Period}), append(blocks, n)
-		if r.EndGuessed || r.CopiedAt != 0 {
-			b.revived = append(b.revived, tenant{run: r, nodes: bits})
-		}
+		b.add(r, bits)
+		blocks = append(blocks, n)
 	}
 	r.blocks = ranges.Of(blocks...)
 }
 
+func (b *block) add(r *Run, bits uint32) {
+	if r.Ended == 0 {
+		b.running++
+	}
+	if r.EndGuessed || r.CopiedAt != 0 {
+		b.revived = append(b.revived, tenant[struct{}]{run: r, nodes: bits})
+	}
+	if !r.lodges {
+		b.wide.add(r, bits)
+		return
+	}
+	if b.lodged&bits == 0 {
+		b.lodgers[r.lodging%blockSize], b.lodged = new(tenants[outline]), b.lodged|bits
+	}
+	b.lodgers[r.lodging%blockSize].add(r, bits)
+}
+
 func (x index) remove(r *Run) {
 	for n := range r.blocks.All {
-		list := x[n].listFor(r)
-		*list = withoutItem(*list, slices.IndexFunc(*list, func(t tenant) bool { return t.run == r }))
-		x[n].revived = slices.DeleteFunc(x[n].revived, func(t tenant) bool { return t.run == r })
+		x[n].remove(r)
 	}
+	r.lodges = false
+}
+
+func (b *block) remove(r *Run) {
+	if r.Ended == 0 {
+		b.running--
+	}
+	b.revived = slices.DeleteFunc(b.revived, func(t tenant[struct{}]) bool { return t.run == r })
+	if !r.lodges {
+		b.wide.remove(r)
+		return
+	}
+	place := r.lodging % blockSize
+	if b.lodgers[place].remove(r); len(b.lodgers[place].running)+len(b.lodgers[place].ended) == 0 {
+		b.lodgers[place], b.lodged = nil, b.lodged&^(1<<place)
+	}
+}
+
+// lodgerOf returns a run's entry, or nil unless it is listed under one node.
+func (x index) lodgerOf(r *Run) *lodger {
+	if !r.lodges {
+		return nil
+	}
+	all := x[r.lodging/blockSize].lodgers[r.lodging%blockSize]
+	return &(*all.listFor(r))[all.placeOf(r)]
 }
 
 // revivedOn returns the runs that a recovery has brought back on any of some nodes, unless all their time has stays.
@@ -121,32 +205,66 @@ func (r *Run) weight() int {
 	return weight
 }
 
-// near returns the runs that have ever had any of a region's nodes, and ran in its time, and how many it has looked at.
-// It gives up on nodes that have had a flood of jobs since, as looking through those for each would take hours.
-// It stops, with no runs, once it would look at more than mostLooks.
-func (x index) near(region Region, mostLooks int) (runs []*Run, looks int, ok bool) {
-	for n, bits := range eachBlock(region.Nodes) {
+// near returns the runs that have ever had any of a region's nodes, and ran in its time, or false if the search gives up.
+func (x index) near(region Region) (runs []*Run, known bool) {
+	found := x.search(region, Forever, nil)
+	for _, t := range found.lodgers {
+		found.wide = append(found.wide, t.run)
+	}
+	return sortedOnce(found.wide), !found.flooded
+}
+
+// finds are those of one search.
+type finds struct {
+	wide    []*Run // once for each block; not all of them, if it has looked at too many
+	lodgers []*lodger
+	looks   int  // at wide runs
+	flooded bool // so it has none
+}
+
+// search gives up on nodes that have had a flood of jobs since, as looking through those for each would take hours.
+// It passes over the wide runs once it would look at more than mostLooks. It appends the lodgers to room.
+func (x index) search(region Region, mostLooks int, room []*lodger) finds {
+	found := finds{lodgers: room}
+	for n, nodes := range eachBlock(region.Nodes) {
 		b := x[n]
 		if b == nil {
 			continue
 		}
-		recent := b.ended[sort.Search(len(b.ended), func(i int) bool { return b.ended[i].closed > region.From }):]
-		before := len(runs)
-		for _, list := range [...][]tenant{b.running, recent} {
-			if looks += len(list); looks > mostLooks {
-				return nil, looks, true
-			}
-			for _, t := range list {
-				if t.nodes&bits != 0 && t.Overlaps(region.Period) {
-					runs = append(runs, t.run)
-				}
-			}
+		before := len(found.wide) + len(found.lodgers)
+		found.addWide(b, nodes, region.Period, mostLooks)
+		for rest := nodes & b.lodged; rest != 0; rest &= rest - 1 {
+			found.addLodgers(b.lodgers[bits.TrailingZeros32(rest)], region.Period)
 		}
-		if len(runs)-before > len(b.running)+blockSize*floodPerNode {
-			return nil, looks, false
+		if len(found.wide)+len(found.lodgers)-before > b.running+blockSize*floodPerNode {
+			return finds{lodgers: room, flooded: true}
 		}
 	}
-	return sortedOnce(runs), looks, true
+	return found
+}
+
+func (f *finds) addWide(b *block, nodes uint32, p Period, mostLooks int) {
+	for _, list := range b.wide.since(p.From) {
+		if f.looks > mostLooks {
+			return
+		}
+		f.looks += len(list)
+		for _, t := range list {
+			if t.nodes&nodes != 0 && t.Overlaps(p) {
+				f.wide = append(f.wide, t.run)
+			}
+		}
+	}
+}
+
+func (f *finds) addLodgers(all *tenants[outline], p Period) {
+	for _, list := range all.since(p.From) {
+		for i := range list {
+			if list[i].Overlaps(p) {
+				f.lodgers = append(f.lodgers, &list[i])
+			}
+		}
+	}
 }
 
 func withoutRun(list []*Run, r *Run) []*Run { return withoutItem(list, slices.Index(list, r)) }

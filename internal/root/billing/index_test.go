@@ -32,7 +32,7 @@ func TestTheIndexFindsJustTheRunsThatShareANode(t *testing.T) {
 		want := slices.DeleteFunc(slices.Clone(listed), func(r *Run) bool {
 			return r.Ended != 0 && r.Closed <= region.From || len(r.Stays[0].Nodes.Union(r.Stays[1].Nodes).Common(region.Nodes)) == 0
 		})
-		if got, _, _ := x.near(region, Forever); !slices.Equal(got, want) {
+		if got, _ := x.near(region); !slices.Equal(got, want) {
 			t.Fatalf("%v has %d runs, want %d", region, len(got), len(want))
 		}
 	}

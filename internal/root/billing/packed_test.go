@@ -28,30 +28,81 @@ func TestACrowdedNodeIsAskedAboutEachCellOnce(t *testing.T) {
 	}
 }
 
-// BenchmarkPackedNodes has 128 jobs on each of 64 nodes, of which 200 end in a second. Each operation is one such second.
+// packed has 8,192 jobs on a few nodes, of which 200 end in a second.
+type packed struct {
+	*world
+	rng     *rand.Rand
+	jobs    []Key
+	nodes   int
+	started int
+
+	listGap int // the seconds between lists, if only those give the shares; none does if it is negative
+	seconds int
+}
+
+func newPacked(tb testing.TB, jobs, perNode, listGap int) *packed {
+	p := &packed{world: newWorld(tb), rng: rand.New(rand.NewPCG(1, 1)), jobs: make([]Key, jobs), nodes: jobs / perNode, listGap: listGap}
+	p.edit = func(a *wire.Answer) { a.Draws[0] = power.Watts(a.Joules * 1000 / max(a.Until-a.From, 1)) }
+	for place := range p.jobs {
+		p.start(place, listGap >= 0)
+	}
+	return p
+}
+
+func (p *packed) placement(place int, shared bool) Placement {
+	placed := Placement{Label: Label{Key: p.jobs[place]}, Nodes: ranges.Of(uint32(1 + place%p.nodes)), Hostlist: func() string { return "some" }}
+	if shared {
+		placed.Stakes = []Stake{{CPUs: 1}}
+	}
+	return placed
+}
+
+func (p *packed) start(place int, shared bool) {
+	p.started++
+	p.jobs[place] = Key{fmt.Sprint(p.started), p.date()}
+	p.entry(func() { p.book.Place(p.placement(place, shared), p.date()) })
+}
+
+// second replaces that many jobs in each tick, and gives the collector all the turns that it wants.
+func (p *packed) second(perTick int) {
+	for range 10 {
+		for range perTick {
+			place := p.rng.IntN(len(p.jobs))
+			p.clock.Now++
+			p.end(p.jobs[place], 0, Noticed)
+			p.start(place, p.listGap == 0)
+		}
+		p.clock.Now -= p.clock.Now % 100
+		p.pass(100)
+		for p.collector.work >= turnWork {
+			p.turn()
+		}
+	}
+	if p.seconds++; p.listGap > 0 && p.seconds%p.listGap == 0 {
+		p.entry(func() {
+			for place, job := range p.jobs {
+				if len(p.book.Find(job).Stakings) == 0 {
+					p.book.Place(p.placement(place, true), p.date())
+				}
+			}
+		})
+	}
+}
+
+// BenchmarkPackedNodes has an operation for each second. Slurm's hook is not told a job's share, so the next list brings that.
 func BenchmarkPackedNodes(b *testing.B) {
-	w, rng, started := newWorld(b), rand.New(rand.NewPCG(1, 1)), 0
-	w.edit = func(a *wire.Answer) { a.Draws[0] = power.Watts(a.Joules * 1000 / max(a.Until-a.From, 1)) }
-	start := func(place int) Key {
-		started++
-		return w.share(Key{fmt.Sprint(started), w.date()}, ranges.Of(uint32(1+place%64)), Stake{CPUs: 1})
-	}
-	jobs := make([]Key, 64*128)
-	for place := range jobs {
-		jobs[place] = start(place)
-	}
-	turns := 0
-	defer func() { b.ReportMetric(float64(turns)/float64(b.N), "turns/op") }()
-	for b.Loop() {
-		for range 10 {
-			for range 20 {
-				place := rng.IntN(len(jobs))
-				w.end(jobs[place], 0, Noticed)
-				jobs[place] = start(place)
-			}
-			for w.pass(100); w.collector.work >= turnWork; w.turn() {
-				turns++
-			}
+	for _, shares := range []struct {
+		name    string
+		listGap int
+	}{{"notices", 0}, {"lists", 10}, {"none", -1}} {
+		for _, perNode := range []int{16, 128, 512} {
+			b.Run(fmt.Sprintf("shares=%s/jobs=%d", shares.name, perNode), func(b *testing.B) {
+				p := newPacked(b, 8192, perNode, shares.listGap)
+				p.second(20)
+				for b.Loop() {
+					p.second(20)
+				}
+			})
 		}
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"wattlease/internal/base/ranges"
 	"wattlease/internal/protocol/wire"
 )
 
@@ -53,20 +52,6 @@ func (c *Collector) nextCheckpoint(r *Run) int64 {
 	return (c.time/gap + 1) * gap
 }
 
-// neighbours returns the other runs that had any of a region, or false if that is not known.
-func (c *Collector) neighbours(r *Run, region Region) (found []*Run, known bool) {
-	mostLooks := looksPerWork * len(c.book.bySerial)
-	found, looks, known := c.book.index.near(region, mostLooks)
-	if looks > mostLooks { // the index lists a large run many times
-		found = c.book.runs()
-	}
-	c.work += len(found) + looks/looksPerWork
-	shares := func(s Stay) bool { return s.meets(region) }
-	return slices.DeleteFunc(found, func(other *Run) bool {
-		return other == r || !other.Overlaps(region.Period) || !slices.ContainsFunc(other.places(), shares)
-	}), known
-}
-
 func sortedOnce(runs []*Run) []*Run {
 	slices.SortFunc(runs, func(a, b *Run) int { return cmp.Compare(a.Serial, b.Serial) })
 	return slices.Compact(runs)
@@ -76,15 +61,15 @@ func sortedOnce(runs []*Run) []*Run {
 func (c *Collector) settle(a *account) {
 	r := a.run
 	c.withdraw(r, r.Disturbed.Period)
-	neighbours, _ := c.neighbours(r, r.Disturbed)                                            // if they are not known, this run is not charged
-	if slices.ContainsFunc(neighbours, r.mayShareWith) && r.hasCounted(r.Disturbed.Period) { // by other stakes
-		var shared ranges.Set
-		for _, other := range neighbours {
-			shared = shared.Union(other.allNodes())
-		}
-		c.entry.Recounts = append(c.entry.Recounts, Recount{Run: r.Serial, Period: r.Disturbed.Period, Nodes: changedAmong(r, shared.Common(r.Disturbed.Nodes))})
+	near := c.around(r, r.Disturbed)                              // if they are not known, this run is not charged
+	if r.hasCounted(r.Disturbed.Period) && near.mayShareWith(r) { // by other stakes
+		c.entry.Recounts = append(c.entry.Recounts, Recount{Run: r.Serial, Period: r.Disturbed.Period, Nodes: changedAmong(r, near.nodes().Common(r.Disturbed.Nodes))})
 	}
-	for _, other := range neighbours {
+	highest := r.rankAt(r.Highest)
+	mayChange := func(t *lodger) bool {
+		return t.about.reach > r.Disturbed.From && (t.about.staked || highest.isAbove(t.about.rank))
+	}
+	for _, other := range near.with(mayChange) {
 		sameJob := other.ID == r.ID && !other.Outranked && !other.Overlaps(r.Period) // their time has only been divided anew
 		if !sameJob && (r.everOutranks(other) || r.mayShareWith(other)) && c.mayHaveCounted(other, r.Disturbed.Period) {
 			c.work += visitWork
@@ -101,11 +86,32 @@ func (c *Collector) mayHaveCounted(r *Run, p Period) bool {
 	if a := c.accounts[r.Serial]; a != nil && slices.ContainsFunc(a.questions, asks) {
 		return true
 	}
-	return !r.Outranked || c.visited[r.Serial] || r.hasCounted(p)
+	return !r.Outranked || c.visited[r.Serial] > p.From || r.hasCounted(p)
+}
+
+// countedTimes yields the periods for which the run has sums that still stand.
+func (r *Run) countedTimes(yield func(Period) bool) {
+	for i := range r.Slices {
+		if !yield(r.Slices[i].Period) {
+			return
+		}
+	}
+	for _, f := range r.Formers {
+		for _, kept := range f.Kept {
+			if !yield(kept.Period) {
+				return
+			}
+		}
+	}
 }
 
 func (r *Run) hasCounted(p Period) bool {
-	return slices.ContainsFunc(r.Slices, func(s Slice) bool { return s.Overlaps(p) }) || slices.ContainsFunc(r.Formers, func(f former) bool { return f.Sum.Overlaps(p) })
+	for counted := range r.countedTimes {
+		if counted.Overlaps(p) {
+			return true
+		}
+	}
+	return false
 }
 
 // withdraw drops the questions about some of a run's time, with their answers.
@@ -130,7 +136,8 @@ func (c *Collector) plan(a *account, owed regions) regions {
 			}
 			for _, part := range own {
 				if part = part.common(free.Region); !part.empty() {
-					c.entry.Counts, owed = append(c.entry.Counts, Count{Run: r.Serial, Edits: r.Edits, Lent: free.Lent, GivenUp: free.GivenUp, Region: part}), owed.without(part)
+					c.enter(Count{Run: r.Serial, Edits: r.Edits, Lent: free.Lent, GivenUp: free.GivenUp, Region: part})
+					owed = owed.without(part)
 				}
 			}
 			own, c.work = own.without(free.Region), c.work+len(own)*visitWork/10
@@ -192,10 +199,10 @@ func (c *Collector) unasked(a *account, owed regions, waiting *backlog) (ready r
 
 // notCharged returns the parts of a region that a run does not pay for. They may overlap.
 func (c *Collector) notCharged(r *Run, region Region) []Count {
-	neighbours, known := c.neighbours(r, region)
+	near := c.around(r, region)
 	unknown := Count{Region: Region{Nodes: region.Nodes}}
 	switch {
-	case !known:
+	case !near.known:
 		unknown.Until, unknown.GivenUp = region.Until, TooManyEnds
 	case r.Outranked:
 		unknown.Until = c.book.ForgottenUntil
@@ -209,28 +216,46 @@ func (c *Collector) notCharged(r *Run, region Region) []Count {
 	for _, taken := range append(c.keptByOthers(r, region), r.taken()...) {
 		free = append(free, Count{Lent: true, Region: taken})
 	}
-	_, even := r.evenStake()
-	stays := slices.DeleteFunc(slices.Clone(r.Stays), func(s Stay) bool { return !s.Overlaps(region.Period) })
-	for _, other := range neighbours {
+	if r.Blurred != 0 { // which bears on every neighbour with a stake
+		near = neighbourhood{others: near.with(func(*lodger) bool { return true })}
+	}
+	for _, other := range near.others {
 		free = append(append(free, blurred(r, other)...), c.book.doubtsOf(r, other)...)
-		if _, alsoEven := other.evenStake(); even && alsoEven { // neither takes a node from the other
-			continue
-		}
-		for _, own := range stays {
-			for _, theirs := range other.places() {
-				if own.Overlaps(theirs.Period) && other.outranks(theirs.Priority, r, own.Priority) {
-					lent := Region{theirs.Nodes, theirs.Period.common(own.Period)}
-					if c.book.succeeds(r, other) {
-						lent.From = max(lent.From, other.Undated.Until)
-					}
-					for _, part := range unlessShared(lent, r, other) {
-						free = append(free, Count{Lent: true, Region: part})
-					}
-				}
+	}
+	for _, own := range r.Stays {
+		if own.Overlaps(region.Period) {
+			for _, lent := range c.lentIn(r, own, region.Period, near) {
+				free = append(free, Count{Lent: true, Region: lent})
 			}
 		}
 	}
 	return free
+}
+
+// lentIn returns where neighbours take nodes from one of a run's stays within a period: they outrank it, and one of the two has no stake.
+func (c *Collector) lentIn(r *Run, own Stay, p Period, near neighbourhood) []Region {
+	rank, p := r.rankAt(own.Priority), p.common(own.Period)
+	lent := near.outranking(rank, p, false)
+	_, even := r.evenStake()
+	if !even {
+		for _, region := range near.outranking(rank, p, true) {
+			lent = append(lent, unlessShared(region, r)...)
+		}
+	}
+	for _, other := range near.others {
+		if _, alsoEven := other.evenStake(); even && alsoEven {
+			continue
+		}
+		for _, theirs := range other.places() {
+			if region := (Region{theirs.Nodes, theirs.Period.common(p)}); region.Length() > 0 && other.rankAt(theirs.Priority).isAbove(rank) {
+				if c.book.succeeds(r, other) {
+					region.From = max(region.From, other.Undated.Until)
+				}
+				lent = append(lent, unlessShared(region, r, other)...)
+			}
+		}
+	}
+	return lent
 }
 
 // cutAtSeams cuts regions where no slice may span, not even an empty one: at a month's end, and around a former slice.

@@ -8,6 +8,7 @@ import (
 
 	"wattlease/internal/base/power"
 	"wattlease/internal/base/ranges"
+	"wattlease/internal/protocol/cause"
 	"wattlease/internal/protocol/wire"
 )
 
@@ -46,22 +47,56 @@ type stakeChange struct {
 	gpus, cpus int64
 }
 
+// nodeStakes has those in one node during some period.
+type nodeStakes struct {
+	Period
+	changes []stakeChange // the first has the neighbours' at the period's start
+	count   int           // of stakes
+}
+
+func (n *nodeStakes) add(p Period, own bool, gpus, cpus int64) {
+	if n.count++; p.From <= n.From && !own {
+		n.changes[0].gpus, n.changes[0].cpus = n.changes[0].gpus+gpus, n.changes[0].cpus+cpus
+	} else {
+		n.changes = append(n.changes, stakeChange{p.From, own, gpus, cpus})
+	}
+	if p.Until < n.Until {
+		n.changes = append(n.changes, stakeChange{p.Until, own, -gpus, -cpus})
+	}
+}
+
 // portionsOf divides a region that a run pays for. It returns nil if the run shares none of it.
 func (c *Collector) portionsOf(r *Run, region Region) []portion {
 	if len(r.Stakings) == 0 {
 		return nil
 	}
-	changes := map[uint32][]stakeChange{}
+	stakes := map[uint32]*nodeStakes{}
+	var last *nodeStakes
+	var lastNode uint32
+	on := func(node uint32) *nodeStakes {
+		if last == nil || node != lastNode {
+			if stakes[node] == nil {
+				stakes[node] = &nodeStakes{Period: region.Period, changes: []stakeChange{{at: region.From}}}
+			}
+			last, lastNode = stakes[node], node
+		}
+		return last
+	}
 	note := func(run *Run, within Region) {
 		for part, stake := range run.stakesIn(within) {
 			for n := range part.Nodes.All {
-				changes[n] = append(changes[n], stakeChange{part.From, run == r, stake.GPUs, stake.CPUs}, stakeChange{part.Until, run == r, -stake.GPUs, -stake.CPUs})
+				on(n).add(part.Period, run == r, stake.GPUs, stake.CPUs)
 				c.work++
 			}
 		}
 	}
-	neighbours, _ := c.neighbours(r, region) // if they are not known, the run is not charged
-	for _, other := range neighbours {
+	near := c.around(r, region) // if they are not known, the run is not charged
+	for _, t := range near.plain {
+		if t.about.staked {
+			on(t.about.node).add(t.Period, false, t.about.gpus, t.about.cpus)
+		}
+	}
+	for _, other := range near.others {
 		for _, s := range other.places() {
 			note(other, s.common(region))
 		}
@@ -73,24 +108,34 @@ func (c *Collector) portionsOf(r *Run, region Region) []portion {
 			}
 		}
 	}
-	if len(changes) == 0 {
+	if len(stakes) == 0 {
 		return nil
 	}
-	shared := ranges.Of(slices.Collect(maps.Keys(changes))...)
+	shared := ranges.Of(slices.Collect(maps.Keys(stakes))...)
 	note(r, Region{shared, region.Period})
-	return append(groupPortions(shared, region.Period, changes), portion{region.Nodes.Without(shared), stint{Period: region.Period, fraction: 1}})
+	return append(groupPortions(shared, stakes), portion{region.Nodes.Without(shared), stint{Period: region.Period, fraction: 1}})
+}
+
+func (n *nodeStakes) stints() []stint {
+	stints := stintsOf(n.Period, n.changes)
+	if n.count > crowd+1 {
+		return inCells(n.Period, stints)
+	}
+	return stints
 }
 
 // groupPortions gathers the nodes that have the same fraction at the same time.
-func groupPortions(nodes ranges.Set, p Period, changes map[uint32][]stakeChange) (portions []portion) {
+func groupPortions(nodes ranges.Set, stakes map[uint32]*nodeStakes) (portions []portion) {
+	if nodes.Size() == 1 {
+		for _, s := range stakes[nodes[0]].stints() {
+			portions = append(portions, portion{nodes, s})
+		}
+		return portions
+	}
 	var order []stint
 	members := map[stint][]uint32{}
 	for n := range nodes.All {
-		stints := stintsOf(p, changes[n])
-		if len(changes[n]) > 2*(crowd+1) {
-			stints = inCells(p, stints)
-		}
-		for _, s := range stints {
+		for _, s := range stakes[n].stints() {
 			if members[s] == nil {
 				order = append(order, s)
 			}
@@ -143,6 +188,9 @@ func inCells(p Period, stints []stint) (cells []stint) {
 		if from%cell != 0 || next.Length() == 0 {
 			next.Until, next.fraction = min(from/cell*cell+cell, p.Until), 0
 			for _, s := range stints {
+				if s.From >= next.Until {
+					break
+				}
 				next.fraction += s.fraction * float64(s.common(next.Period).Length()) / float64(next.Length())
 			}
 		}
@@ -153,9 +201,7 @@ func inCells(p Period, stints []stint) (cells []stint) {
 
 // toAsk returns what to ask about the regions that are still missing, each within one portion.
 func (q *question) toAsk() (list []wire.Question) {
-	ask := func(region Region, slack uint32) {
-		list = append(list, wire.Question{Nodes: region.Nodes, Span: wire.Span{From: region.From, Until: region.Until, Slack: slack, Job: q.Job, Epoch: q.Epoch}})
-	}
+	ask := func(region Region, slack uint32) { list = append(list, q.about(region, slack)) }
 	for _, m := range q.missing {
 		if q.portions == nil {
 			ask(m, q.Slack)
@@ -171,6 +217,10 @@ func (q *question) toAsk() (list []wire.Question) {
 		}
 	}
 	return list
+}
+
+func (q *question) about(region Region, slack uint32) wire.Question {
+	return wire.Question{Nodes: region.Nodes, Span: wire.Span{From: region.From, Until: region.Until, Slack: slack, Job: q.Job, Epoch: q.Epoch}}
 }
 
 func (q *question) isCrowded() bool {
@@ -206,18 +256,42 @@ func (q *question) partOf(said Region) (own Region, fraction float64, ok bool) {
 	return Region{}, 0, false
 }
 
-// scale returns what a run gets of a tally, if it ran for a part of that time and paid a fraction then.
-func (q *question) scale(t wire.Tally, part, fraction float64) wire.Tally {
-	if part*fraction == 1 {
-		return t
+// payment is what a run gets of the answers for some nodes, in periods that follow each other. It is rounded only at the end, since a job with one core of 512 has about two joules of each cell.
+type payment struct {
+	answer // but for these three
+
+	joules, withheld float64
+	draws            [len(wire.Tally{}.Draws)]float64 // times the milliseconds of each period
+}
+
+// add takes the run's own part of the next answer, and the fraction that it paid then.
+func (p *payment) add(b *Book, said *wire.Answer, circuits []Hold, own Region, fraction float64) {
+	part, t := float64(own.Length())/float64(said.Until-said.From), said.Tally
+	p.Region, p.known = Region{own.Nodes, p.covering(own.Period)}, append(p.known, circuits...)
+	if said.AtMaximum > 0 && b.Format6 {
+		p.known = append(p.known, Hold{Code: cause.JobMax, Name: said.Maximum.String(), NodeMillis: times(said.AtMaximum, part)})
 	}
-	exact := float64(t.Joules)*part*fraction + q.crumbs
-	t.Joules, t.Withheld, t.Millis = int64(math.Round(exact)), times(t.Withheld, part*fraction), times(t.Millis, part)
-	q.crumbs = exact - float64(t.Joules)
+	p.joules, p.withheld = p.joules+float64(t.Joules)*part*fraction, p.withheld+float64(t.Withheld)*part*fraction
+	for i, draw := range t.Draws {
+		p.draws[i] += float64(draw) * fraction * float64(own.Length())
+	}
 	for i, millis := range t.Throttled {
 		t.Throttled[i] = times(millis, part)
 	}
-	scaleDraws(&t, fraction)
+	if t.Millis = times(t.Millis, part); fraction < 1 {
+		p.shared += t.Millis
+	}
+	p.tally.Join(&t)
+}
+
+// rounded adds the joules that earlier payments have rounded away, and leaves its own there.
+func (p *payment) rounded(crumbs *float64) wire.Tally {
+	t, exact := p.tally, p.joules+*crumbs
+	t.Joules, t.Withheld = max(int64(math.Round(exact)), 0), int64(math.Round(p.withheld))
+	*crumbs = exact - float64(t.Joules)
+	for i, drawn := range p.draws {
+		t.Draws[i] = power.Watts(math.Round(drawn / float64(p.Length())))
+	}
 	return t
 }
 

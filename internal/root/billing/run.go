@@ -88,7 +88,10 @@ type Run struct {
 	Saved *Record `cbor:",omitempty"` // its last record
 	Stale int64   `cbor:",omitempty"` // since when it has had an end or a count that no record shows, or 0
 
-	blocks ranges.Set // of the index that list it
+	// These say where the index lists it.
+	blocks  ranges.Set
+	lodges  bool // it has only ever had the one node
+	lodging uint32
 }
 
 // Stay is a time in which a run had the same nodes and the same priority.
@@ -120,13 +123,19 @@ func (r *Run) everOutranks(other *Run) bool {
 	return slices.ContainsFunc(other.Stays, func(theirs Stay) bool { return r.outranks(r.Highest, other, theirs.Priority) })
 }
 
-// outranks reports whether a node that both runs have, at these priorities, counts for r: the newest run of the highest priority.
+// outranks reports whether a node that both runs have, at these priorities, counts for r.
 func (r *Run) outranks(own power.Priority, other *Run, theirs power.Priority) bool {
-	return cmp.Or(
-		cmp.Compare(water.TierOf(theirs), water.TierOf(own)),
-		cmp.Compare(r.began(), other.began()), cmp.Compare(r.Order, other.Order), cmp.Compare(r.Serial, other.Serial),
-	) > 0
+	return r.rankAt(own).isAbove(other.rankAt(theirs))
 }
+
+// rank says which run a node counts for: the newest of the highest priority. The first number that differs decides.
+type rank [4]int64
+
+func (r *Run) rankAt(priority power.Priority) rank {
+	return rank{-int64(water.TierOf(priority)), r.began(), int64(r.Order), int64(r.Serial)}
+}
+
+func (r rank) isAbove(other rank) bool { return slices.Compare(r[:], other[:]) > 0 }
 
 func (r *Run) lastNodes() ranges.Set { return r.Stays[len(r.Stays)-1].Nodes }
 

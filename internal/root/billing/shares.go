@@ -108,7 +108,7 @@ func (c *Collector) keptByOthers(r *Run, region Region) (paid regions) {
 	if r.Revival != nil || region.From >= c.book.LastLost.Until {
 		return nil
 	}
-	near, _, _ := c.book.index.near(region, Forever) // if they are not known, the run is not charged
+	near, _ := c.book.index.near(region) // if they are not known, the run is not charged
 	for _, other := range near {
 		switch first := other.Stays[0]; {
 		case other.ID == r.ID || first.Folded == 0:

@@ -160,13 +160,21 @@ func (r *Run) evenStake() (_ Stake, even bool) {
 	return stake, len(stake.Nodes) == 0
 }
 
-// unlessShared returns the parts of a region in which either run has no stake.
-func unlessShared(region Region, a, b *Run) regions {
-	rest := regions{region}
-	for own := range a.stakesIn(region) {
-		for both := range b.stakesIn(own) {
-			rest = rest.without(both)
+// unlessShared returns the parts of a region in which any of some runs has no stake.
+func unlessShared(region Region, runs ...*Run) regions {
+	shared := []Region{region}
+	for _, r := range runs {
+		var staked []Region
+		for _, within := range shared {
+			for part := range r.stakesIn(within) {
+				staked = append(staked, part)
+			}
 		}
+		shared = staked
+	}
+	rest := regions{region}
+	for _, part := range shared {
+		rest = rest.without(part)
 	}
 	return rest
 }
