@@ -61,7 +61,6 @@ type Collector struct {
 	entry Entry
 
 	visited map[uint64]int64 // by Run.Serial, up to when the entry has its counts
-	found   []*lodger        // storage for a search
 }
 
 type staleRun struct {

@@ -207,37 +207,37 @@ func (r *Run) weight() int {
 
 // near returns the runs that have ever had any of a region's nodes, and ran in its time, or false if the search gives up.
 func (x index) near(region Region) (runs []*Run, known bool) {
-	found := x.search(region, Forever, nil)
-	for _, t := range found.lodgers {
-		found.wide = append(found.wide, t.run)
+	found := x.search(region, Forever)
+	for t := range found.plain.all {
+		found.others = append(found.others, t.run)
 	}
-	return sortedOnce(found.wide), !found.flooded
+	return sortedOnce(found.others), !found.flooded
 }
 
 // finds are those of one search.
 type finds struct {
-	wide    []*Run // once for each block; not all of them, if it has looked at too many
-	lodgers []*lodger
-	looks   int  // at wide runs
-	flooded bool // so it has none
+	plain   plainRuns
+	others  []*Run // once for each block
+	looks   int    // at wide runs. Once that is too many, some of those are missing
+	flooded bool   // so it has none
 }
 
 // search gives up on nodes that have had a flood of jobs since, as looking through those for each would take hours.
-// It passes over the wide runs once it would look at more than mostLooks. It appends the lodgers to room.
-func (x index) search(region Region, mostLooks int, room []*lodger) finds {
-	found := finds{lodgers: room}
+// It passes over the wide runs once it has looked at more than mostLooks.
+func (x index) search(region Region, mostLooks int) finds {
+	found := finds{plain: plainRuns{Period: region.Period}}
 	for n, nodes := range eachBlock(region.Nodes) {
 		b := x[n]
 		if b == nil {
 			continue
 		}
-		before := len(found.wide) + len(found.lodgers)
+		before := len(found.others) + found.plain.count
 		found.addWide(b, nodes, region.Period, mostLooks)
 		for rest := nodes & b.lodged; rest != 0; rest &= rest - 1 {
 			found.addLodgers(b.lodgers[bits.TrailingZeros32(rest)], region.Period)
 		}
-		if len(found.wide)+len(found.lodgers)-before > b.running+blockSize*floodPerNode {
-			return finds{lodgers: room, flooded: true}
+		if len(found.others)+found.plain.count-before > b.running+blockSize*floodPerNode {
+			return finds{flooded: true}
 		}
 	}
 	return found
@@ -245,13 +245,12 @@ func (x index) search(region Region, mostLooks int, room []*lodger) finds {
 
 func (f *finds) addWide(b *block, nodes uint32, p Period, mostLooks int) {
 	for _, list := range b.wide.since(p.From) {
-		if f.looks > mostLooks {
+		if f.looks += len(list); f.looks > mostLooks {
 			return
 		}
-		f.looks += len(list)
 		for _, t := range list {
 			if t.nodes&nodes != 0 && t.Overlaps(p) {
-				f.wide = append(f.wide, t.run)
+				f.others = append(f.others, t.run)
 			}
 		}
 	}
@@ -259,10 +258,18 @@ func (f *finds) addWide(b *block, nodes uint32, p Period, mostLooks int) {
 
 func (f *finds) addLodgers(all *tenants[outline], p Period) {
 	for _, list := range all.since(p.From) {
+		before := f.plain.count
 		for i := range list {
-			if list[i].Overlaps(p) {
-				f.lodgers = append(f.lodgers, &list[i])
+			switch t := &list[i]; {
+			case !t.Overlaps(p):
+			case t.about.plain:
+				f.plain.count++
+			default:
+				f.others = append(f.others, t.run)
 			}
+		}
+		if f.plain.count > before {
+			f.plain.lists = append(f.plain.lists, list)
 		}
 	}
 }

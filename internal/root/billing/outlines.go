@@ -56,9 +56,27 @@ func (c *Collector) reachOf(r *Run) int64 {
 	return reach
 }
 
+// plainRuns are those in some of the index's lists that ran in a period. They are valid until the next entry.
+type plainRuns struct {
+	Period
+	lists  [][]lodger // by node
+	count  int
+	except *Run
+}
+
+func (p *plainRuns) all(yield func(*lodger) bool) {
+	for _, list := range p.lists {
+		for i := range list {
+			if t := &list[i]; t.about.plain && t.Overlaps(p.Period) && t.run != p.except && !yield(t) {
+				return
+			}
+		}
+	}
+}
+
 // neighbourhood has the other runs that had any of a region.
 type neighbourhood struct {
-	plain  []*lodger // by node; valid until the next search
+	plain  plainRuns
 	others []*Run
 	known  bool
 }
@@ -66,37 +84,29 @@ type neighbourhood struct {
 // around returns a run's neighbours in a region.
 func (c *Collector) around(r *Run, region Region) neighbourhood {
 	mostLooks := looksPerWork * len(c.book.bySerial)
-	found := c.book.index.search(region, mostLooks, c.found[:0])
-	if c.found = found.lodgers; found.looks > mostLooks { // the index lists a large run many times
-		found.wide = slices.DeleteFunc(c.book.runs(), func(other *Run) bool { return other.lodges })
+	found := c.book.index.search(region, mostLooks)
+	if found.looks > mostLooks { // the index lists a large run many times
+		found.others = append(found.others, slices.DeleteFunc(c.book.runs(), func(other *Run) bool { return other.lodges })...)
 	}
-	near := neighbourhood{plain: found.lodgers[:0], others: found.wide, known: !found.flooded}
-	for _, t := range found.lodgers {
-		if !t.about.plain {
-			near.others = append(near.others, t.run)
-		} else if t.run != r {
-			near.plain = append(near.plain, t)
-		}
-	}
-	c.work += len(near.others) + (found.looks+len(near.plain))/looksPerWork
+	c.work += len(found.others) + (min(found.looks, mostLooks)+found.plain.count)/looksPerWork
 	shares := func(s Stay) bool { return s.meets(region) }
-	near.others = slices.DeleteFunc(sortedOnce(near.others), func(other *Run) bool {
+	found.plain.except, found.others = r, slices.DeleteFunc(sortedOnce(found.others), func(other *Run) bool {
 		return other == r || !other.Overlaps(region.Period) || !slices.ContainsFunc(other.places(), shares)
 	})
-	return near
+	return neighbourhood{found.plain, found.others, !found.flooded}
 }
 
 // neighbours is around for a caller that reads every run. It returns false if they are not known.
 func (c *Collector) neighbours(r *Run, region Region) (all []*Run, known bool) {
 	near := c.around(r, region)
-	c.work += len(near.plain)
+	c.work += near.plain.count
 	return near.with(func(*lodger) bool { return true }), near.known
 }
 
 // with returns the others, and those of the plain runs that are wanted, in the order of their serials.
-func (n neighbourhood) with(wanted func(*lodger) bool) []*Run {
+func (n *neighbourhood) with(wanted func(*lodger) bool) []*Run {
 	runs := slices.Clip(n.others)
-	for _, t := range n.plain {
+	for t := range n.plain.all {
 		if wanted(t) {
 			runs = append(runs, t.run)
 		}
@@ -105,10 +115,12 @@ func (n neighbourhood) with(wanted func(*lodger) bool) []*Run {
 }
 
 // nodes returns all that the neighbours have ever had.
-func (n neighbourhood) nodes() ranges.Set {
-	numbers := make([]uint32, len(n.plain))
-	for i, t := range n.plain {
-		numbers[i] = t.about.node
+func (n *neighbourhood) nodes() ranges.Set {
+	var numbers []uint32
+	for t := range n.plain.all {
+		if len(numbers) == 0 || numbers[len(numbers)-1] != t.about.node {
+			numbers = append(numbers, t.about.node)
+		}
 	}
 	nodes := ranges.Of(numbers...)
 	for _, other := range n.others {
@@ -117,20 +129,24 @@ func (n neighbourhood) nodes() ranges.Set {
 	return nodes
 }
 
-// mayShareWith reports whether any neighbour has stakes, if a run has.
-func (n neighbourhood) mayShareWith(r *Run) bool {
-	isStaked := func(t *lodger) bool { return t.about.staked }
-	return len(r.Stakings) > 0 && slices.ContainsFunc(n.plain, isStaked) || slices.ContainsFunc(n.others, r.mayShareWith)
+// mayShareWith reports whether a run has stakes, and so has any neighbour.
+func (n *neighbourhood) mayShareWith(r *Run) bool {
+	for t := range n.plain.all {
+		if t.about.staked {
+			return len(r.Stakings) > 0
+		}
+	}
+	return slices.ContainsFunc(n.others, r.mayShareWith)
 }
 
 // outranking returns where the plain runs that have a stake, or else those that have none, outrank a run in some period. Periods that touch become one.
-func (n neighbourhood) outranking(own rank, within Period, staked bool) (list []Region) {
+func (n *neighbourhood) outranking(own rank, within Period, staked bool) (list []Region) {
 	first := 0 // of the present node's
-	for _, t := range n.plain {
-		p := t.common(within)
-		if t.about.staked != staked || p.Length() == 0 || !t.about.rank.isAbove(own) {
+	for t := range n.plain.all {
+		if t.about.staked != staked || !t.Overlaps(within) || !t.about.rank.isAbove(own) {
 			continue
 		}
+		p := t.common(within)
 		if first < len(list) && list[first].Nodes[0] != t.about.node {
 			first = len(list)
 		}

@@ -2,6 +2,7 @@ package billing
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"testing"
 
@@ -28,7 +29,7 @@ func TestACrowdedNodeIsAskedAboutEachCellOnce(t *testing.T) {
 	}
 }
 
-// packed has 8,192 jobs on a few nodes, of which 200 end in a second.
+// packed has many jobs on a few nodes.
 type packed struct {
 	*world
 	rng     *rand.Rand
@@ -38,6 +39,7 @@ type packed struct {
 
 	listGap int // the seconds between lists, if only those give the shares; none does if it is negative
 	seconds int
+	work    int // of all turns
 }
 
 func newPacked(tb testing.TB, jobs, perNode, listGap int) *packed {
@@ -74,7 +76,7 @@ func (p *packed) second(perTick int) {
 		}
 		p.clock.Now -= p.clock.Now % 100
 		p.pass(100)
-		for p.collector.work >= turnWork {
+		for p.work += p.collector.work; p.collector.work >= turnWork; p.work += p.collector.work {
 			p.turn()
 		}
 	}
@@ -89,7 +91,46 @@ func (p *packed) second(perTick int) {
 	}
 }
 
-// BenchmarkPackedNodes has an operation for each second. Slurm's hook is not told a job's share, so the next list brings that.
+func TestAJobAmong512CostsAboutWhatOneAmong16Does(t *testing.T) {
+	for _, listGap := range []int{0, 5, -1} {
+		var work []int
+		for _, perNode := range []int{16, 512} {
+			p := newPacked(t, 1024, perNode, listGap)
+			for range 10 {
+				p.second(3)
+			}
+			work = append(work, p.work)
+		}
+		if t.Log(listGap, work); work[1] > 2*work[0] {
+			t.Errorf("with lists every %d s, the work is %v", listGap, work)
+		}
+	}
+}
+
+func TestEachOf512JobsPaysForItsOwnCore(t *testing.T) {
+	p := newPacked(t, 512, 512, 0)
+	p.edit = func(a *wire.Answer) { a.Joules, a.Withheld, a.Draws[0] = a.Until-a.From, (a.Until-a.From)/5, 1024 }
+	for range 20 {
+		p.second(1)
+	}
+	p.endAll(p.jobs...)
+	for range 100 {
+		p.turn()
+	}
+	var all Sums
+	for _, job := range p.jobs {
+		r := p.last(job)
+		if all.Add(r.Sums, 1); r.Sums.Gap != 0 || math.Abs(float64(r.Sums.Joules)-float64(r.Lasted)/512) > 4 || r.Peak > max(3, r.Mean()) {
+			t.Fatalf("%+v", r)
+		}
+	}
+	if all.Withheld < all.Joules/8 {
+		t.Errorf("a fifth was withheld, and the jobs have %+v", all)
+	}
+}
+
+// BenchmarkPackedNodes has 8,192 jobs, of which 200 end in each operation, which is a second.
+// Slurm's hook is not told a job's share, so the next list brings that.
 func BenchmarkPackedNodes(b *testing.B) {
 	for _, shares := range []struct {
 		name    string

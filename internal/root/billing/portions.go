@@ -70,13 +70,14 @@ func (c *Collector) portionsOf(r *Run, region Region) []portion {
 	if len(r.Stakings) == 0 {
 		return nil
 	}
-	stakes := map[uint32]*nodeStakes{}
+	near := c.around(r, region) // if they are not known, the run is not charged
+	stakes, room := map[uint32]*nodeStakes{}, 4+near.plain.count/region.Nodes.Size()
 	var last *nodeStakes
 	var lastNode uint32
 	on := func(node uint32) *nodeStakes {
 		if last == nil || node != lastNode {
 			if stakes[node] == nil {
-				stakes[node] = &nodeStakes{Period: region.Period, changes: []stakeChange{{at: region.From}}}
+				stakes[node] = &nodeStakes{Period: region.Period, changes: append(make([]stakeChange, 0, room), stakeChange{at: region.From})}
 			}
 			last, lastNode = stakes[node], node
 		}
@@ -90,8 +91,7 @@ func (c *Collector) portionsOf(r *Run, region Region) []portion {
 			}
 		}
 	}
-	near := c.around(r, region) // if they are not known, the run is not charged
-	for _, t := range near.plain {
+	for t := range near.plain.all {
 		if t.about.staked {
 			on(t.about.node).add(t.Period, false, t.about.gpus, t.about.cpus)
 		}
