@@ -53,6 +53,8 @@ type Collector struct {
 	unrecorded int64      // for the entry that has the last inheritance
 	unsaved    []staleRun // in the order in which they became so
 
+	unseenUntil int64 // no run has any unseenTime after it
+
 	// These belong to the present turn.
 	now   clock.Time
 	time  int64 // the book's

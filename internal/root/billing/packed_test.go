@@ -101,7 +101,7 @@ func TestAJobAmong512CostsAboutWhatOneAmong16Does(t *testing.T) {
 			}
 			work = append(work, p.work)
 		}
-		if t.Log(listGap, work); work[1] > 2*work[0] {
+		if 2*work[1] > 3*work[0] {
 			t.Errorf("with lists every %d s, the work is %v", listGap, work)
 		}
 	}

@@ -70,14 +70,13 @@ func (c *Collector) portionsOf(r *Run, region Region) []portion {
 	if len(r.Stakings) == 0 {
 		return nil
 	}
-	near := c.around(r, region) // if they are not known, the run is not charged
-	stakes, room := map[uint32]*nodeStakes{}, 4+near.plain.count/region.Nodes.Size()
+	stakes := map[uint32]*nodeStakes{}
 	var last *nodeStakes
 	var lastNode uint32
 	on := func(node uint32) *nodeStakes {
 		if last == nil || node != lastNode {
 			if stakes[node] == nil {
-				stakes[node] = &nodeStakes{Period: region.Period, changes: append(make([]stakeChange, 0, room), stakeChange{at: region.From})}
+				stakes[node] = &nodeStakes{Period: region.Period, changes: []stakeChange{{at: region.From}}}
 			}
 			last, lastNode = stakes[node], node
 		}
@@ -91,6 +90,7 @@ func (c *Collector) portionsOf(r *Run, region Region) []portion {
 			}
 		}
 	}
+	near := c.around(r, region) // if they are not known, the run is not charged
 	for t := range near.plain.all {
 		if t.about.staked {
 			on(t.about.node).add(t.Period, false, t.about.gpus, t.about.cpus)
@@ -101,7 +101,7 @@ func (c *Collector) portionsOf(r *Run, region Region) []portion {
 			note(other, s.common(region))
 		}
 	}
-	for _, other := range c.book.index.revivedOn(region.Nodes) {
+	for _, other := range c.revivedIn(region) {
 		for _, unseen := range c.book.unseenTime(other) {
 			if other.ID != r.ID {
 				note(other, unseen.common(region))

@@ -194,6 +194,14 @@ func (b *Book) unseenTime(r *Run) (unseen []Region) {
 	return unseen
 }
 
+// revivedIn returns the runs that may have unseenTime in a region.
+func (c *Collector) revivedIn(region Region) []*Run {
+	if region.From >= c.unseenUntil {
+		return nil
+	}
+	return c.book.index.revivedOn(region.Nodes)
+}
+
 // freesShare reports whether a kept record has the true end of a run that still keeps its stakes after that.
 func (b *Book) freesShare(r *Run, kept *Record) bool {
 	if !b.Format7 || !r.EndGuessed || kept.EndGuessed || len(r.Stakings) == 0 || kept.Number>>32 == b.LastRecord>>32 {
