@@ -23,6 +23,32 @@ func Of(numbers ...uint32) (s Set) {
 	return s
 }
 
+// Builder gathers numbers. It keeps only runs while they come in rising order, as most do.
+type Builder struct {
+	rising Set
+	rest   []uint32
+}
+
+// Add takes one more.
+func (b *Builder) Add(n uint32) {
+	switch last := len(b.rising) - 1; {
+	case last > 0 && n == b.rising[last]:
+		b.rising[last]++
+	case last < 0 || n > b.rising[last]:
+		b.rising = append(b.rising, n, n+1)
+	default:
+		b.rest = append(b.rest, n)
+	}
+}
+
+// Set returns them all. The Builder must not be used again.
+func (b *Builder) Set() Set {
+	if b.rest == nil {
+		return b.rising
+	}
+	return b.rising.Union(Of(b.rest...))
+}
+
 // Valid reports whether a list that was read from elsewhere is a set.
 func (s Set) Valid() bool {
 	for i := 1; i < len(s); i++ {

@@ -93,10 +93,13 @@ func (s *server) registerChanges() {
 	})
 	post(s, "/v1/jobs/reconcile", state.ReconcileJobs, "Replace the list of running jobs", func(in *api.ReconcileJobs, r *state.Request) {
 		r.AsOf, r.Notes = in.AsOf, listNotes(in, r.At)
-		for _, j := range slices.Concat(in.Jobs, in.Suspended, in.Held) {
-			r.Jobs = append(r.Jobs, listedJob(j))
-			r.AddRange(j.ID, j.Range())
-			r.AddShares(j.ID, shares(j.Shares))
+		for _, jobs := range [][]api.JobNotice{in.Jobs, in.Suspended, in.Held} {
+			r.Jobs = slices.Grow(r.Jobs, len(jobs))
+			for _, j := range jobs {
+				r.Jobs = append(r.Jobs, listedJob(j))
+				r.AddRange(j.ID, j.Range())
+				r.AddShares(j.ID, shares(j.Shares))
+			}
 		}
 	})
 	post(s, "/v1/jobs/priority", state.SetJobPriority, "Give a running job a priority that lasts", func(in *api.SetJobPriority, r *state.Request) {

@@ -19,8 +19,8 @@ func hideTokens(v reflect.Value) {
 			hideTokens(v.Index(i))
 		}
 	case reflect.Struct:
-		for _, field := range v.Fields() {
-			if field.CanSet() {
+		for i := range v.NumField() { // v.Fields would describe each, which takes ten times as long
+			if field := v.Field(i); field.CanSet() {
 				hideTokens(field)
 			}
 		}

@@ -124,6 +124,8 @@ func (s *server) routes() http.Handler {
 	config.Components.SecuritySchemes = map[string]*huma.SecurityScheme{"token": {Type: "http", Scheme: "bearer"}}
 	config.Security = []map[string][]string{{"token": {}}}
 	config.RejectUnknownQueryParameters = true // or ?dry_run=true would make a real change
+	format := huma.Format{Marshal: huma.DefaultJSONFormat.Marshal, Unmarshal: parseBody}
+	config.Formats = map[string]huma.Format{"application/json": format, "json": format}
 	s.api = humago.New(operations, config)
 	s.api.UseMiddleware(s.metrics.observe)
 	s.registerHealth()

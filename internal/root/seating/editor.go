@@ -1,7 +1,6 @@
 package seating
 
 import (
-	"iter"
 	"slices"
 
 	"wattlease/internal/protocol/water"
@@ -41,9 +40,9 @@ type Editor[N any] struct {
 
 // Amend puts j in old's place, on its seats and with its Key, so that managers see no new start.
 func (e Editor[N]) Amend(old, j *Job[N]) {
-	j.Started, j.named = old.Started, slices.Collect(old.seats)
+	j.Started, j.named = old.Started, old.seats()
 	e.Put(j)
-	e.edit(slices.Values(j.named), func(jobs []*Job[N]) []*Job[N] {
+	e.edit(j.named, func(jobs []*Job[N]) []*Job[N] {
 		jobs[slices.Index(jobs, old)] = j
 		return jobs
 	})
@@ -55,7 +54,7 @@ func (e Editor[N]) Place(j *Job[N], asOf uint64, perNode int) {
 	old := e.ByName[j.Name]
 	j.Started = e.Revision
 	e.Put(j)
-	e.edit(slices.Values(j.named), func(jobs []*Job[N]) []*Job[N] {
+	e.edit(j.named, func(jobs []*Job[N]) []*Job[N] {
 		if place := slices.Index(jobs, old); place >= 0 {
 			jobs[place] = j
 			return jobs
@@ -129,10 +128,10 @@ func (j *Job[N]) Rank() int {
 func (e Editor[N]) End(j *Job[N]) { e.EndWith(j, func(other *Job[N]) bool { return other == j }) }
 
 // EndWith takes one job's seats from all jobs that are over.
-func (e Editor[N]) EndWith(j *Job[N], over func(*Job[N]) bool) { e.EndOn(j.seats, over) }
+func (e Editor[N]) EndWith(j *Job[N], over func(*Job[N]) bool) { e.EndOn(j.seats(), over) }
 
 // EndOn takes some seats from the jobs that are over.
-func (e Editor[N]) EndOn(seats iter.Seq[*Seat[N]], over func(*Job[N]) bool) {
+func (e Editor[N]) EndOn(seats []*Seat[N], over func(*Job[N]) bool) {
 	e.edit(seats, func(jobs []*Job[N]) []*Job[N] { return slices.DeleteFunc(jobs, over) })
 }
 
@@ -147,73 +146,58 @@ func (e Editor[N]) Restore(seat *Seat[N], jobs []*Job[N]) {
 	e.set(seat, jobs)
 }
 
-func (e Editor[N]) set(seat *Seat[N], jobs []*Job[N]) {
-	c := changeOf(seat, jobs, nil)
-	c.apply(seat)
-	e.settle(&c)
-}
+func (e Editor[N]) set(seat *Seat[N], jobs []*Job[N]) { e.give([]*Seat[N]{seat}, seat.Jobs(), jobs) }
 
 // edit gives each seat the jobs that a function makes of a copy of its own. That is
 // called once for each run of seats that have the same jobs, as neighbours mostly do.
-func (e Editor[N]) edit(seats iter.Seq[*Seat[N]], edited func([]*Job[N]) []*Job[N]) {
-	var c change[N]
-	for seat := range seats {
-		if len(c.numbers) == 0 || !c.fits(seat) {
-			e.settle(&c)
-			before := seat.Jobs()
-			c = changeOf(seat, edited(append(make([]*Job[N], 0, len(before)+1), before...)), c.numbers[:0])
+func (e Editor[N]) edit(seats []*Seat[N], edited func([]*Job[N]) []*Job[N]) {
+	for len(seats) > 0 {
+		alike, before := seats[:countAlike(seats)], seats[0].Jobs()
+		e.give(alike, before, edited(append(make([]*Job[N], 0, len(before)+1), before...)))
+		for _, seat := range alike {
+			*seat.Changed = e.Revision
 		}
-		c.apply(seat)
-		*seat.Changed = e.Revision
+		seats = seats[len(alike):]
 	}
-	e.settle(&c)
 }
 
-// change takes some seats from one list of jobs to another.
-type change[N any] struct {
-	before, after   []*Job[N]
-	counted, counts *Job[N]    // of before, and of after
-	sharing         *[]*Job[N] // after, if that has several
-	numbers         []uint32   // of the seats
+// countAlike returns how many of the first seats have the same jobs. Its loop is short, so the processor fetches many seats from memory at once.
+func countAlike[N any](seats []*Seat[N]) int {
+	job, sharing := seats[0].job, seats[0].sharing
+	for i, seat := range seats {
+		if seat.job != job || seat.sharing != sharing && !slices.Equal(seat.Sharing(), seats[0].Sharing()) {
+			return i
+		}
+	}
+	return len(seats)
 }
 
-func changeOf[N any](seat *Seat[N], after []*Job[N], room []uint32) change[N] {
-	c := change[N]{before: seat.Jobs(), after: after, counted: seat.job, counts: Foremost(after), numbers: room}
+// give takes some seats from one list of jobs to another, and resizes the jobs that they gain or lose. Of a shared seat's many, that is one or two.
+func (e Editor[N]) give(seats []*Seat[N], before, after []*Job[N]) {
+	var sharing *[]*Job[N]
 	if len(after) > 1 {
-		c.sharing = new(after)
+		sharing = new(after)
 	}
-	return c
-}
-
-func (c *change[N]) fits(seat *Seat[N]) bool {
-	if seat.sharing == nil {
-		return seat.job == c.counted && len(c.before) <= 1
+	foremost := Foremost(after)
+	e.countFor(seats[0].job, -len(seats))
+	e.countFor(foremost, len(seats))
+	for _, seat := range seats {
+		seat.job, seat.sharing = foremost, sharing
 	}
-	return slices.Equal(*seat.sharing, c.before)
-}
-
-func (c *change[N]) apply(seat *Seat[N]) {
-	c.numbers = append(c.numbers, seat.Number)
-	seat.job, seat.sharing = c.counts, c.sharing
-}
-
-// settle resizes the jobs that the seats have gained or lost. Of a shared seat's many, that is one or two.
-func (e Editor[N]) settle(c *change[N]) {
-	e.countFor(c.counted, -len(c.numbers))
-	e.countFor(c.counts, len(c.numbers))
-	before := c.before
-	for _, j := range c.after {
+	for _, j := range after {
 		j.changed = e.Revision
 		kept := slices.Index(before, j) // no edit changes their order
 		if kept < 0 {
-			e.resize(j, len(c.numbers))
+			e.resize(j, len(seats))
 			j.numbered = numbered{}
 			continue
 		}
-		e.shrink(before[:kept], c.numbers)
+		if kept > 0 {
+			e.shrink(before[:kept], seats)
+		}
 		before = before[kept+1:]
 	}
-	e.shrink(before, c.numbers)
+	e.shrink(before, seats)
 }
 
 // countFor has that many more seats count for a job, which may be nil.
@@ -224,18 +208,19 @@ func (e Editor[N]) countFor(j *Job[N], seats int) {
 	}
 }
 
-// shrink takes the seats with those numbers from each job, and ends those that have none left.
-func (e Editor[N]) shrink(jobs []*Job[N], numbers []uint32) {
+// shrink takes some seats from each job, and ends those that have none left.
+func (e Editor[N]) shrink(jobs []*Job[N], seats []*Seat[N]) {
 	for _, j := range jobs {
-		e.resize(j, -len(numbers))
-		if j.numbered.lose(numbers); j.has == 0 {
+		e.resize(j, -len(seats))
+		if j.has == 0 {
 			j.numbered = numbered{}
 		}
+		j.lose(seats)
 		if j.has == 0 && e.ByName[j.Name] == j {
 			e.remove(j)
 		}
 		if j.has > 0 && j.has < len(j.named)/2 { // or thousands of jobs with one seat left could each keep a list of all
-			j.named = slices.Collect(j.seats)
+			j.named = j.seats()
 		}
 	}
 }

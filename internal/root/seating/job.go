@@ -60,21 +60,25 @@ func (j *Job[N]) On(seats []*Seat[N], written string) *Job[N] {
 // Anew returns a job that may take j's place. It differs only in having no seats yet.
 func (j *Job[N]) Anew() *Job[N] {
 	next := *j
-	next.named, next.has, next.counted, next.changed, next.resized = slices.Collect(j.seats), 0, 0, 0, 0
+	next.named, next.has, next.counted, next.changed, next.resized = j.seats(), 0, 0, 0, 0
 	return &next
 }
 
 // Named returns the seats that the job is to get. Once it runs, it may have lost some of them. The list must not be changed.
 func (j *Job[N]) Named() []*Seat[N] { return j.named }
 
-// seats yields those that the job has.
-func (j *Job[N]) seats(yield func(*Seat[N]) bool) {
-	all := j.has == len(j.named)
+// seats returns those that the job has. The list must not be changed.
+func (j *Job[N]) seats() []*Seat[N] {
+	if j.has == len(j.named) {
+		return slices.Clip(j.named)
+	}
+	has := make([]*Seat[N], 0, j.has)
 	for _, seat := range j.named {
-		if (all || seat.Runs(j)) && !yield(seat) {
-			return
+		if seat.Runs(j) {
+			has = append(has, seat)
 		}
 	}
+	return has
 }
 
 // Nodes yields the job's nodes, but for shared ones that count for another job.

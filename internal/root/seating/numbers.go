@@ -18,9 +18,11 @@ type numbered struct {
 	lost []uint32   // those of set that the job no longer has
 }
 
-func (n *numbered) lose(numbers []uint32) {
-	if n.set != nil {
-		n.lost = append(n.lost, numbers...)
+func (j *Job[N]) lose(seats []*Seat[N]) {
+	if n := &j.numbered; n.set != nil {
+		for _, seat := range seats {
+			n.lost = append(n.lost, seat.Number)
+		}
 	}
 }
 
@@ -29,14 +31,15 @@ func (j *Job[N]) Placement() billing.Placement {
 	p := billing.Placement{Label: j.Label(), Tag: wire.JobTag(j.Key())}
 	switch n := &j.numbered; {
 	case n.set == nil: // so its run may be new
-		var first *Seat[N] // the lowest, since a replica that started from a snapshot has them in another order
-		all := make([]uint32, 0, j.has)
-		for seat := range j.seats {
-			if all = append(all, seat.Number); first == nil || seat.Number < first.Number {
+		seats := j.seats()
+		first := seats[0] // the lowest, since a replica that started from a snapshot has them in another order
+		var numbers ranges.Builder
+		for _, seat := range seats {
+			if numbers.Add(seat.Number); seat.Number < first.Number {
 				first = seat
 			}
 		}
-		n.set, p.Order = ranges.Of(all...), max(slices.Index(first.Sharing(), j), 0)
+		n.set, p.Order = numbers.Set(), max(slices.Index(first.Sharing(), j), 0)
 	case len(n.lost) > 0:
 		n.set, n.lost = n.set.Without(ranges.Of(n.lost...)), nil
 	}

@@ -17,8 +17,13 @@ import (
 //   - New jobs are started ahead, in parts. Each is an entry of its own, and others' entries pass between them.
 //   - The abridged list comes last. It ends the jobs that are over, and does all else that a list does.
 
-// stepNodes is how many nodes one step reads, in about 3 ms; applying them as a part takes 8. A line counts as lineNodes more.
-const stepNodes, lineNodes = 20_000, 10
+const (
+	// stepNodes is how many nodes one step reads, in about 2 ms, or one part ends. A line counts as lineNodes more.
+	stepNodes, lineNodes = 20_000, 10
+
+	// A part starts the jobs of stepsPerPart steps, in about 20 ms, since parts are saved one after the other. A job counts as startNodes more there.
+	stepsPerPart, startNodes = 10, 30
+)
 
 // Abridgement says what a list leaves out.
 type Abridgement struct {
@@ -37,6 +42,8 @@ type Abridger struct {
 	rest     []ListedJob    // the lines that stay, the last first
 	lastLine map[string]int // of each job, which wins
 	requeued map[string]bool
+	part     *Request     // has the jobs to start, the last first
+	partWork int          // theirs
 	sought   bool         // over has been filled
 	over     []string     // the jobs that parts have yet to end
 	blocked  map[int]bool // the places of nodes on which a line that stays starts a job; no older line may do so before it
@@ -81,8 +88,11 @@ func (a *Abridger) Step(s *State) *Request {
 	if len(a.over) > 0 {
 		return a.endingPart(s)
 	}
-	whole, part, deferred := s.Format() < Format4 || s.Answered(list.ID), a.newPart(), s.deferredNames()
-	part.Notes.Began = map[string]int64{}
+	if a.part == nil {
+		a.part, a.partWork = a.newPart(), 0
+		a.part.Notes.Began = map[string]int64{}
+	}
+	whole, part, deferred := s.Format() < Format4 || s.Answered(list.ID), a.part, s.deferredNames()
 	for read := 0; a.unread > 0 && read < a.step; read += lineNodes + len(find.found) {
 		a.unread--
 		line := list.Jobs[a.unread]
@@ -97,7 +107,7 @@ func (a *Abridger) Step(s *State) *Request {
 		}
 		list.Notes.Abridged.Kept = append(list.Notes.Abridged.Kept, line.Name)
 		if fate == lineStarts {
-			part.Jobs = append(part.Jobs, line)
+			part.Jobs, a.partWork = append(part.Jobs, line), a.partWork+startNodes+len(find.found)
 			part.AddRange(line.Name, list.Ranges[line.Name])
 			part.AddShares(line.Name, list.Shares[line.Name])
 			if began := list.Notes.Began[line.Name]; began != 0 {
@@ -105,9 +115,11 @@ func (a *Abridger) Step(s *State) *Request {
 			}
 		}
 	}
-	if slices.Reverse(part.Jobs); len(part.Jobs) == 0 {
+	if len(part.Jobs) == 0 || a.unread > 0 && a.partWork < a.step*stepsPerPart {
 		return nil
 	}
+	a.part = nil
+	slices.Reverse(part.Jobs)
 	return part
 }
 

@@ -41,6 +41,9 @@ func (r *listRoom) take(line int, places []int) []int {
 	if given, found := r.given[line]; found {
 		return given
 	}
+	if r.ahead == nil {
+		r.ahead = make([]crowd, len(r.state.nodes))
+	}
 	wide := r.state.isWide(len(places))
 	newerAndWide := func(j *Job) bool { return r.newer(j) && r.state.isWide(j.Size()) }
 	alone := !r.state.seating.AnyShared()

@@ -10,7 +10,7 @@ func (s *State) JobWork() int { return s.seating.Sizes() + lineNodes*len(s.jobs)
 
 // findOver returns the sorted ids of the jobs that parts may end, if they are many. Anything out of the ordinary stays for the list itself.
 func (a *Abridger) findOver(s *State) (over []string) {
-	if s.Format() < Format6 || s.Answered(a.list.ID) || s.head.inDoubt || !a.isOwn(s) {
+	if s.Format() < Format6 || s.Answered(a.list.ID) || s.head.inDoubt {
 		return nil
 	}
 	notes, work := &a.list.Notes, 0
@@ -23,7 +23,7 @@ func (a *Abridger) findOver(s *State) (over []string) {
 			over, work = append(over, id), work+j.Size()+lineNodes
 		}
 	}
-	if work <= a.step {
+	if work <= a.step || !a.isOwn(s) {
 		return nil
 	}
 	slices.Sort(over)

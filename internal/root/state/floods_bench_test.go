@@ -144,6 +144,47 @@ func BenchmarkFirstList(b *testing.B) {
 	again.report(b, "again")
 }
 
+// BenchmarkPackedList times a first list of 8,192 jobs with shares, and then the ends and starts of 1,000, for each number of jobs on a node.
+func BenchmarkPackedList(b *testing.B) {
+	const jobs, at = 8192, 1_800_000_000_000
+	for _, perNode := range []int{16, 512} {
+		list := Request{Kind: ReconcileJobs, At: at}
+		for j := range jobs {
+			list.Jobs = append(list.Jobs, ListedJob{Name: fmt.Sprint(j), Nodes: fmt.Sprintf("n%03d", 1+j%(jobs/perNode))})
+			list.AddShares(fmt.Sprint(j), []Share{{CPUs: 1}})
+		}
+		b.Run(fmt.Sprint("jobs=", perNode), func(b *testing.B) {
+			runtime.LockOSThread()
+			defer runtime.UnlockOSThread()
+			var first, again, notices loopTimes
+			for b.Loop() {
+				s := New()
+				s.Apply(1, Command{Clock: billing.Clock{Now: at}, Genesis: &Genesis{Limits: Limits{Min: 1200, Max: 3100, EnclaveSize: 500}, Cap: 2500 * 512, Nodes: "n[001-512]"}})
+				s.KeepBookAt(bookkeeping.NewDesk())
+				apply := func(times *loopTimes, r *Request) { times.add(func() { s.Apply(s.Revision+1, Command{Request: r}) }) }
+				for _, times := range []*loopTimes{&first, &again} {
+					a := NewAbridger(list, jobs, 0)
+					for !a.Done() {
+						var part *Request
+						if times.add(func() { part = a.Step(s) }); part != nil {
+							apply(times, part)
+						}
+					}
+					apply(times, new(a.Rest()))
+				}
+				for _, line := range list.Jobs[:1000] {
+					apply(&notices, &Request{Kind: EndJob, At: at + 1, Name: line.Name})
+					apply(&notices, &Request{Kind: StartJob, At: at + 2, Name: line.Name, Nodes: line.Nodes})
+				}
+				s.Book()
+			}
+			first.report(b, "first")
+			again.report(b, "again")
+			notices.report(b, "notices")
+		})
+	}
+}
+
 // BenchmarkListFlood plays the lists of `crowd overload`: each replaces all of 19,600 jobs, or ends them. It times what leases wait for.
 func BenchmarkListFlood(b *testing.B) {
 	const nodes, began = 9600, 1_800_000_000_000

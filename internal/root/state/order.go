@@ -94,7 +94,7 @@ func (f *finder) place(name hostlist.Name) (place int, found bool) {
 // places returns those of a hostlist's members, each once, which are valid until the next call. It leaves
 // out nodes that are not registered: a scheduler may have more than are under this cap.
 func (f *finder) places(list string) ([]int, *Refusal) {
-	named, places := 0, f.found[:0]
+	named, places, rising := 0, f.found[:0], true
 	f.off = 0
 	err := hostlist.Skim(list, func(name hostlist.Name, following int) (taken int) {
 		named++
@@ -106,6 +106,10 @@ func (f *finder) places(list string) ([]int, *Refusal) {
 			return 0
 		}
 		taken = min(following, f.end-place-1)
+		rising = rising && (len(places) == 0 || places[len(places)-1] < place)
+		if cap(places)-len(places) <= taken {
+			places = slices.Grow(places, 3*len(places)+taken+1) // append would copy a large job's many times over
+		}
 		for i := range taken + 1 {
 			places = append(places, place+i)
 		}
@@ -113,5 +117,8 @@ func (f *finder) places(list string) ([]int, *Refusal) {
 		return taken
 	})
 	f.found, f.unregistered = places, named-len(places)-f.off
-	return withoutRepeats(places, cmp.Compare[int]), checkHostlist(named, err)
+	if !rising {
+		places = withoutRepeats(places, cmp.Compare[int])
+	}
+	return places, checkHostlist(named, err)
 }

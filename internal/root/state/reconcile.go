@@ -111,7 +111,7 @@ func (s *State) planReconcile(r *Request) (func(), *Refusal) {
 // readList gives room to some lines by their ranks, and to the rest as they come.
 func (s *State) readList(r *Request, asOf uint64, ranked []int) (plan listPlan, _ *Refusal) {
 	newer := func(j *Job) bool { return j != nil && j.Started > asOf }
-	room := listRoom{state: s, newer: newer, ahead: make([]crowd, len(s.nodes))}
+	room := listRoom{state: s, newer: newer}
 	room.giveByRank(r, ranked)
 	settled := s.settledSince(asOf) // jobs whose line is not to be followed
 	overtaken := s.isOvertaken(r, asOf)
@@ -180,7 +180,7 @@ func (s *State) endAll(over func(*Job) bool) []*Job {
 			s.editJobs().EndWith(j, over)
 		}
 	case len(ended) > 0:
-		s.editJobs().EndOn(s.memberSeats, over)
+		s.editJobs().EndOn(s.memberSeats(), over)
 	}
 	return ended
 }
@@ -213,10 +213,9 @@ func (s *State) settledSince(revision uint64) map[string]bool {
 	return settled
 }
 
-func (s *State) memberSeats(yield func(*seat) bool) {
+func (s *State) memberSeats() (seats []*seat) {
 	for n := range s.members {
-		if !yield(n.seat) {
-			return
-		}
+		seats = append(seats, n.seat)
 	}
+	return seats
 }
