@@ -95,10 +95,12 @@ type Book struct {
 type Image struct {
 	Head Head
 	Runs []*Run
+
+	Packed [][]byte `cbor:",omitempty" format:"7"` // in a snapshot, the runs of a flooded book
 }
 
 // Image shares the book's runs.
-func (b *Book) Image() Image { return Image{b.Head, b.runs()} }
+func (b *Book) Image() Image { return Image{Head: b.Head, Runs: b.runs()} }
 
 // RoomNeeded returns a little more than the image usually takes when it is encoded.
 func (img *Image) RoomNeeded() (bytes int) {

@@ -26,6 +26,9 @@ func (s *State) Capture() (finish func() []byte) {
 	data := encodeInto(room+bookSize+runSize*len(jobs), img)
 	return func() []byte {
 		book := bills()
+		if book.flooded {
+			book.Packed, book.Runs, book.room = packRuns(book.Runs), nil, book.room/4
+		}
 		return replaceField(replaceField(data, "Jobs", encode(jobs)), "Bills", encodeInto(book.room, book))
 	}
 }
@@ -34,12 +37,16 @@ func (s *State) Capture() (finish func() []byte) {
 type capturedBook struct {
 	Head cbor.RawMessage
 	Runs []billing.Run
-	room int
+
+	Packed [][]byte `cbor:",omitempty"`
+
+	room    int
+	flooded bool
 }
 
 func captureBook(book *billing.Book) capturedBook {
 	img := book.Image()
-	return capturedBook{encode(img.Head), billing.Cloned(img.Runs), img.RoomNeeded()}
+	return capturedBook{Head: encode(img.Head), Runs: billing.Cloned(img.Runs), room: img.RoomNeeded(), flooded: book.Format7 && book.IsFlooded()}
 }
 
 // encodeInto takes enough room at once. Growing a buffer this large would hold up the whole process, for as long

@@ -113,7 +113,11 @@ func Restore(data []byte) (*State, error) {
 			return nil, err
 		}
 	}
-	s.book.Load(img.Bills)
+	runs, err := unpackRuns(img.Bills.Packed)
+	if err != nil {
+		return nil, err
+	}
+	s.book.Load(billing.Image{Head: img.Bills.Head, Runs: append(img.Bills.Runs, runs...)})
 	s.head = headOf(s.book)
 	s.followBounds(s.Circuits)
 	return s, nil
