@@ -19,7 +19,7 @@ func hideTokens(v reflect.Value) {
 			hideTokens(v.Index(i))
 		}
 	case reflect.Struct:
-		for i := range v.NumField() { // v.Fields would describe each, which takes ten times as long
+		for i := range v.NumField() { //nolint:modernize // v.Fields describes each, which doubles the time for a long list
 			if field := v.Field(i); field.CanSet() {
 				hideTokens(field)
 			}
