@@ -179,7 +179,7 @@ func TestNoProcessIsLeftBehind(t *testing.T) {
 
 func TestEveryEventIsPlayedAndRecorded(t *testing.T) {
 	t.Parallel()
-	lab, out := startLab(t, "6s",
+	events := []string{
 		`{at: 0s, do: drift, target: ["n[0001-0010]", "manager:1"], rate: -0.05, for: 5s}`,
 		`{at: 0.2s, do: cut, target: "n[0011-0012]", for: 4s}`,
 		`{at: 0.3s, do: pause, target: n0040, for: 1s}`,
@@ -193,7 +193,12 @@ func TestEveryEventIsPlayedAndRecorded(t *testing.T) {
 		`{at: 3.5s, do: drift, target: "manager:all", rate: -1, for: 0.5s}`,
 		`{at: 5s, do: kill, target: "root:1", disk: empty, for: 0.2s}`,
 		`{at: 5.5s, do: kill, target: "manager:2"}`,
-		`{at: 6s, do: set_cap, cap: 300kW, expect: ok}`)
+		`{at: 6s, do: set_cap, cap: 300kW, expect: ok}`,
+	}
+	// Two roots lose their disks, and the first may still be starting when the second does. Five roots outlive that.
+	machine := strings.Replace(smallMachine, "roots: 3", "roots: 5", 1)
+	out := filepath.Join(t.TempDir(), "out")
+	lab := start(t, "lab", "run", "--out", out, saveScenario(t, fmt.Sprintf("duration: 6s%sevents: [%s]\n", machine, strings.Join(events, ",\n"))))
 	token := must(os.ReadFile(filepath.Join(lab.await(`WATTLEASE_CLUSTER=(\S+) `)[1], "admin.token")))
 	lab.finish(0)
 	r := must(record.Read(out))
@@ -246,6 +251,11 @@ func checkFaults(t *testing.T, r *record.Record) {
 	drift := find(scenario.Drift, "n[0001-0010]")
 	if !slices.ContainsFunc(r.Settings.Rows[0], func(row record.Row) bool { return row.UntilUS-row.TimeUS > 2_800_000 }) || drift.FromUS != r.Run.ZeroUS {
 		t.Error("the slow clock of n0001 must stretch its leases from time zero on")
+	}
+	old := r.Faults[slices.IndexFunc(r.Faults, func(f record.Fault) bool { return f.Disk == scenario.DiskOld })]
+	caughtUp := func(l record.Ledger) bool { return fmt.Sprint("root:", l.Root) == old.Target[0] && l.Cap == 300_000 }
+	if wipedSince := old.Target[0] == "root:1"; !wipedSince && !slices.ContainsFunc(r.Ledger, caughtUp) {
+		punctual.Errorf(t, "%s came back with an old disk, and must have caught up with the last request", old.Target[0])
 	}
 	if find(scenario.Kill, "manager:2").ToUS != r.Run.EndUS {
 		t.Error("a kill without `for` must last to the end")

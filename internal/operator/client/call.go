@@ -167,16 +167,22 @@ func (f *failures) add(t try) {
 // pursue sends the call to one root whenever that root says that it leads. With leads
 // set, the first try goes without asking.
 func (c *Client) pursue(ctx context.Context, r *call, root int, leads bool, tries chan<- try) {
+	wasSilent := false
 	for ; ctx.Err() == nil; leads = false {
 		t := try{root: root}
 		if !leads {
 			leads, t.err = c.awaitLead(ctx, root)
 		}
-		if leads {
+		switch {
+		case leads:
 			t.body, t.err = c.send(ctx, r, root, direct)
-		} else if t.err == nil {
+		case t.err == nil && wasSilent: // or the call's error would still say so
+			t.err = &api.Problem{Code: api.CodeNotLeader, Message: fmt.Sprintf("root %d answers, but does not lead", numberAt(root))}
+		case t.err == nil:
 			continue
 		}
+		_, answered := errors.AsType[*api.Problem](t.err)
+		wasSilent = !answered
 		if ctx.Err() != nil {
 			return
 		}

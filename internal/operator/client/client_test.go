@@ -178,6 +178,22 @@ func TestSaysWhetherAnUnansweredChangeMayBeSaved(t *testing.T) {
 	})
 }
 
+func TestARootThatIsBackIsNoLongerCalledSilent(t *testing.T) {
+	clustertest.Virtual(t, func(t *testing.T) {
+		root := leader()
+		root.script = []http.HandlerFunc{func(w http.ResponseWriter, r *http.Request) {
+			root.leads.Store(false)
+			hangUp(w, r)
+		}}
+		config := serve(t, root)
+		config.Timeout = time.Second
+		silence, ok := errors.AsType[*client.NoAnswerError](setCap(t.Context(), t, config))
+		if !ok || !strings.Contains(silence.Cause, "root 1 answers, but does not lead") {
+			t.Errorf("got %+v", silence)
+		}
+	})
+}
+
 func TestGivesUpAfterItsTimeout(t *testing.T) {
 	clustertest.Virtual(t, func(t *testing.T) {
 		config := serve(t, &scripted{paused: true})
