@@ -94,7 +94,7 @@ func (b *Book) Apply(e *Entry) {
 	b.cutEnded()
 	for _, serial := range e.Save {
 		if r := b.bySerial[serial]; r != nil {
-			b.save(r)
+			b.saveWithHeirs(r)
 		}
 	}
 	for _, p := range e.Peaks {
@@ -151,13 +151,25 @@ func (b *Book) closePage() {
 	}
 }
 
+// saveWithHeirs saves a record. If that gives up time, the job's other runs that have changed are saved too, even before they are counted.
+// One of them may have taken that time, which a recovery between their records would leave in neither.
+func (b *Book) saveWithHeirs(r *Run) {
+	old := r.Saved
+	if b.save(r); !b.Format7 || old == nil || r.Saved.Sums.Had >= old.Sums.Had {
+		return
+	}
+	for _, other := range b.byID[r.ID] {
+		b.save(other)
+	}
+}
+
 // save makes an ended run's first record, or a correction if the last one no longer holds.
 func (b *Book) save(r *Run) {
 	if r.Stale == 0 {
 		return
 	}
-	record := r.record(r.Period)
-	record.Afterwards, r.Stale = r.afterwards(), 0
+	record := b.recordWithDoubts(r)
+	r.Stale = 0
 	if old := r.Saved; old != nil {
 		if b.Format6 {
 			record.keepFirstEnd(old)

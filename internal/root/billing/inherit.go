@@ -47,6 +47,9 @@ func (b *Book) notePause(millis int64) {
 // Bequest describes a run for a root's file. One that has ended is described as it was at its last moment.
 func (b *Book) Bequest(r *Run) Inheritance {
 	i := Inheritance{Record: r.record(Period{r.From, b.Now}), Epoch: b.LastRecord >> 32, Listed: b.untilLastList(r), Stakes: r.Stakes()}
+	if b.InDoubt { // later copies spare this look at the neighbours, since the first dates follow the first list
+		b.doubtShares(r, Period{r.From, b.Now}, &i.Record)
+	}
 	if i.Ended, i.EndGuessed = 0, false; r.Ended == 0 {
 		i.Tag, i.On = r.Tag, r.lastNodes()
 	}

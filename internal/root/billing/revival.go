@@ -107,6 +107,7 @@ func (b *Book) ConfirmAll() {
 	if b.Format5 {
 		b.Listed = b.Now
 	}
+	defer b.reviewShares()
 	if !b.InDoubt {
 		return
 	}
