@@ -172,10 +172,15 @@ func compare(before, after *model, old, changed []power.Watts) *api.Preview {
 		preview.FollowMS = max(preview.FollowMS, after.members[i].followTime().Milliseconds())
 		preview.DrawBeforeW += int64(old[i])
 		preview.DrawAfterW += int64(changed[i])
-		foremost := cmp.Or(after.members[i].job, before.members[i].job) // a job that starts or ends is listed too
-		add(foremost, i)
-		for _, j := range before.members[i].sharing { // each has the whole node's draw, as in its readings
-			if j.Name != foremost.Name {
+		was, will := before.members[i].nodeJobs, after.members[i].nodeJobs
+		if was.job == nil && will.job == nil {
+			add(nil, i)
+		}
+		for _, j := range will.all() { // each has the whole node's draw, as in its readings
+			add(j, i)
+		}
+		for _, j := range was.all() {
+			if !will.has(j.Name) { // a job that ends is listed too
 				add(j, i)
 			}
 		}

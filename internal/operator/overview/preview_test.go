@@ -168,3 +168,18 @@ func TestAPreviewNamesAJobThatIsForemostOnNoNode(t *testing.T) {
 		t.Errorf("the draw before is %d W", p.DrawBeforeW)
 	}
 }
+
+func TestAPreviewOfAStartNamesTheJobThatHadTheNodesAlone(t *testing.T) {
+	d := crowded("host", "b", "c")
+	var names []string
+	for _, m := range d.members[:10] {
+		names = append(names, m.name)
+	}
+	nodes := map[string]int{}
+	for _, e := range d.Preview(&state.Request{Kind: state.StartJob, Name: "guest", Priority: power.High}, names).Effects {
+		nodes[e.Job] = e.Nodes
+	}
+	if nodes["guest"] != 10 || nodes["host"] != 10 {
+		t.Errorf("the jobs are listed with these nodes: %v", nodes)
+	}
+}
