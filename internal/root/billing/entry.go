@@ -151,7 +151,7 @@ func (b *Book) closePage() {
 	}
 }
 
-// saveWithHeirs saves a record. If that gives up time, the job's other runs that have changed are saved too, even before they are counted.
+// saveWithHeirs saves a record. If that gives up time, those of the job's other records that have grown are saved too, even before they are counted.
 // One of them may have taken that time, which a recovery between their records would leave in neither.
 func (b *Book) saveWithHeirs(r *Run) {
 	old := r.Saved
@@ -159,7 +159,9 @@ func (b *Book) saveWithHeirs(r *Run) {
 		return
 	}
 	for _, other := range b.byID[r.ID] {
-		b.save(other)
+		if other.Saved != nil && other.Stale != 0 && other.nodeMillis(other.Period) > other.Saved.Sums.Had {
+			b.save(other)
+		}
 	}
 }
 
