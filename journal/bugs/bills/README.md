@@ -195,3 +195,4 @@ Most of these entries patch the design of f1db4f7, in which every root worked ou
 - [A neighbour on a node that is not registered voided a job's maximum](unknown-node-voids-a-maximum.md)
 - [Roots that started years later pushed their records out](years-off-push-out-the-records.md)
 - [After a restore, a job lost its bill to a doubt about an earlier one](restore-unbills-the-job-after-a-shrunk-one.md)
+- [A second restore froze a bill that the first had left short](restores-freeze-a-doubted-share.md)

@@ -83,3 +83,10 @@
 - [`why` answered for a running job that was named after an ended one's id](why-answers-for-namesake.md)
 - [`why` advised a higher floor during a recovery](why-hides-a-recovery.md)
 - [`why`, `status` and `circuit list` named the wrong cause](wrong-cause-named.md)
+- [`job check` left out a circuit's other loads](job-check-beside-a-circuits-meter.md)
+- [`status` said that uncapped nodes stay at their floors](retired-nodes-said-to-be-at-floors.md)
+- [`history --since` stopped at 26,000 entries with no word](history-since-stops-short.md)
+- [A row that began with "# 12" was skipped, and its circuit pruned](import-takes-a-row-for-a-comment.md)
+- [A new cluster recorded a fall](new-cluster-records-a-fall.md)
+- [A preview never named a job whose nodes all had a newer one](preview-leaves-out-sharers.md)
+- [The preview of a start left out the job that had those nodes alone](start-preview-leaves-out-the-host-job.md)
