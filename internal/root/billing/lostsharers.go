@@ -25,7 +25,7 @@ func (b *Book) doubtShares(r *Run, p Period, record *Record) {
 	var theirs Stake
 	others := b.index.revivedOn(r.allNodes())
 	if b.InDoubt { // those that still run
-		near, _, _ := b.index.near(Region{r.allNodes(), Period{p.Until - 1, p.Until}}, Forever)
+		near, _ := b.index.near(Region{r.allNodes(), Period{p.Until - 1, p.Until}})
 		others = sortedOnce(append(others, near...))
 	}
 	for _, other := range others {
