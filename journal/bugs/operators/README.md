@@ -70,6 +70,7 @@
 - [A root that was back was still said not to listen](root-that-is-back-is-called-silent.md)
 - [A saved change exited "nothing changed", or was in no log](saved-but-said-unchanged.md)
 - [A revoked token's page could stay up](signed-out-page-stays.md)
+- [The preview of a start left out the job that had those nodes alone](start-preview-leaves-out-the-host-job.md)
 - [`status` hid pending changes, and called a limit in effect "coming"](status-hides-what-waits.md)
 - [Small wrong answers of previews, proofs and plans](suspected-wrong-answers.md)
 - [A takeover left a second unmeasured](takeover-leaves-power-unmeasured.md)
@@ -83,10 +84,3 @@
 - [`why` answered for a running job that was named after an ended one's id](why-answers-for-namesake.md)
 - [`why` advised a higher floor during a recovery](why-hides-a-recovery.md)
 - [`why`, `status` and `circuit list` named the wrong cause](wrong-cause-named.md)
-- [`job check` left out a circuit's other loads](job-check-beside-a-circuits-meter.md)
-- [`status` said that uncapped nodes stay at their floors](retired-nodes-said-to-be-at-floors.md)
-- [`history --since` stopped at 26,000 entries with no word](history-since-stops-short.md)
-- [A row that began with "# 12" was skipped, and its circuit pruned](import-takes-a-row-for-a-comment.md)
-- [A new cluster recorded a fall](new-cluster-records-a-fall.md)
-- [A preview never named a job whose nodes all had a newer one](preview-leaves-out-sharers.md)
-- [The preview of a start left out the job that had those nodes alone](start-preview-leaves-out-the-host-job.md)
