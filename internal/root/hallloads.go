@@ -18,22 +18,27 @@ func (l *leader) changedHallLoads(now clock.Time) (changed []state.HallLoads) {
 		return nil
 	}
 	s := l.state
-	for _, load := range s.Schedule.Loads {
-		if hall, isSum := load.Hall(); isSum && l.byName[hall] == nil {
+	for i := range s.Schedule.Loads {
+		if hall, isSum := s.Schedule.Loads[i].Hall(); isSum && l.byName[hall] == nil {
 			changed = append(changed, state.HallLoads{Hall: hall})
 		}
 	}
-	var due, fitsNow map[*enclave]power.Watts
+	var atWorst, atPresent *creditDivision
+	room := s.RoomForCredits()
 	for _, e := range l.enclaves {
 		saved, credit := s.Schedule.LoadsOf(e.Name), s.CreditOf(e.Name)
 		next := state.HallLoads{Hall: e.Name, Loads: e.loads(now)}
 		if s.Format() >= state.Format7 && !e.Hall.Outside() {
-			if due == nil && next.WhenSilent > 0 {
-				due, fitsNow = l.dueCredits(now, countedLoads, state.Worst), l.dueCredits(now, countedLoads, state.Now)
+			if atWorst == nil && next.WhenSilent > 0 {
+				atWorst, atPresent = l.divideCredits(now, countedLoads, state.Worst), l.divideCredits(now, countedLoads, state.Now)
 			}
-			next.Credit = e.nextCredit(now, credit, due[e])
+			var due, fitsNow power.Watts
+			if atWorst != nil {
+				due, fitsNow = atWorst.due(e), atPresent.due(e)
+			}
+			next.Credit = e.nextCredit(now, credit, due, room)
 			if e.tenure.ping.KeepsCredit && e.whole().use.Stuck <= e.Held { // or its silent nodes have what it would pay
-				next.Credit.Paid = max(fitsNow[e]-due[e], 0)
+				next.Credit.Paid = max(fitsNow-due, 0)
 			}
 		}
 		if next.Loads != saved || next.Credit != (state.CreditUpdate{Watts: credit.Published.Watts, Held: credit.Held, Paid: credit.Paid}) || s.IsOutdated(credit) {
@@ -75,56 +80,66 @@ func (e *enclave) unpayable(loads power.Watts) power.Watts {
 func countedLoads(l wire.Loads) power.Watts { return l.Counted }
 func silentLoads(l wire.Loads) power.Watts  { return l.WhenSilent }
 
-// creditClaim is a hall's claim on the room above the bases, in the order in which its parts are met.
+// creditClaim is a claim on the room above the bases, in the order in which its parts are met.
 type creditClaim struct {
-	hall   *enclave
-	size   power.Watts
 	kept   power.Watts // the hall is out of reach, so its credit cannot be lowered
 	needed power.Watts // its own nodes cannot give that
 	rest   power.Watts
 }
 
-// dueCredits divides the room above the bases among loads of some size. What a hall can pay itself is credited only as far as it fits
-// with that outlook. A credit goes by the worst, since the hall may be cut off when a later limit or a fallback comes.
-func (l *leader) dueCredits(now clock.Time, size func(wire.Loads) power.Watts, when state.Outlook) map[*enclave]power.Watts {
-	s, due := l.state, map[*enclave]power.Watts{}
-	var claims []*creditClaim
+// claimCredit returns the hall's claim for loads of some size.
+func (e *enclave) claimCredit(now clock.Time, size power.Watts) creditClaim {
+	needed := e.unpayable(size)
+	if e.sendsNoPings(now) || e.tenure.hall.Alone {
+		kept := e.leader.state.CreditOf(e.Name).Held
+		return creditClaim{kept: kept, needed: max(needed-kept, 0)}
+	}
+	return creditClaim{needed: needed, rest: size - needed}
+}
+
+// creditDivision says how the room above the bases goes to the halls' loads of some size.
+type creditDivision struct {
+	now     clock.Time
+	size    func(wire.Loads) power.Watts
+	metered bool        // the site's own meter sees the loads, so they need no room
+	claimed creditClaim // by all halls
+	left    creditClaim // for each part, once those before it have been met
+}
+
+// divideCredits credits what a hall can pay itself only as far as that fits with an outlook.
+// A credit goes by the worst, since the hall may be cut off when a later limit or a fallback comes.
+func (l *leader) divideCredits(now clock.Time, size func(wire.Loads) power.Watts, when state.Outlook) *creditDivision {
+	s := l.state
+	d := &creditDivision{now: now, size: size, metered: s.Schedule.MeterSeesHalls()}
+	if d.metered {
+		return d
+	}
 	for _, e := range l.enclaves {
-		loads := e.loads(now)
-		c := &creditClaim{hall: e, size: size(loads)}
-		c.needed = e.unpayable(c.size)
-		switch {
-		case s.Schedule.MeterSeesHalls():
-			due[e] = loads.WhenSilent
-			continue
-		case e.sendsNoPings(now) || e.tenure.hall.Alone:
-			c.kept = s.CreditOf(e.Name).Held
-			c.needed = max(c.needed-c.kept, 0)
-		default:
-			c.rest = c.size - c.needed
-		}
-		claims = append(claims, c)
+		c := e.claimCredit(now, size(e.loads(now)))
+		d.claimed = creditClaim{d.claimed.kept + c.kept, d.claimed.needed + c.needed, d.claimed.rest + c.rest}
 	}
-	taken := l.books.Cap().Stuck.Sum()
-	meet := func(part func(*creditClaim) power.Watts, room power.Watts) {
-		left := max(room-taken, 0)
-		var sum power.Watts
-		for _, c := range claims {
-			sum += part(c)
-		}
-		for _, c := range claims {
-			share := part(c)
-			if sum > left {
-				share = power.Watts(float64(share) * float64(left) / float64(sum))
-			}
-			due[c.hall] = min(due[c.hall]+share, c.size)
-		}
-		taken += sum
+	taken := l.books.Cap().Stuck.Sum() + d.claimed.kept
+	d.left.needed = max(s.RoomForHallsLoads(state.Now)-taken, 0)
+	d.left.rest = max(s.RoomForHallsLoads(when)-taken-d.claimed.needed, 0)
+	return d
+}
+
+// due returns a hall's credit.
+func (d *creditDivision) due(e *enclave) power.Watts {
+	loads := e.loads(d.now)
+	if d.metered {
+		return loads.WhenSilent
 	}
-	meet(func(c *creditClaim) power.Watts { return c.kept }, power.Max)
-	meet(func(c *creditClaim) power.Watts { return c.needed }, s.RoomForHallsLoads(state.Now))
-	meet(func(c *creditClaim) power.Watts { return c.rest }, s.RoomForHallsLoads(when))
-	return due
+	c := e.claimCredit(d.now, d.size(loads))
+	return min(c.kept+inProportion(c.needed, d.claimed.needed, d.left.needed)+inProportion(c.rest, d.claimed.rest, d.left.rest), d.size(loads))
+}
+
+// inProportion returns what one claim gets, when all together ask for sum.
+func inProportion(claim, sum, room power.Watts) power.Watts {
+	if sum <= room {
+		return claim
+	}
+	return power.Watts(float64(claim) * float64(room) / float64(sum))
 }
 
 // creditRaise is one that has room in the ledger, and waits for the sensors to show the cuts that made it.
@@ -133,8 +148,8 @@ type creditRaise struct {
 	fall  uint64 // the site's revision that they must confirm
 }
 
-// nextCredit moves a hall's credit towards what is due.
-func (e *enclave) nextCredit(now clock.Time, c state.LoadCredit, due power.Watts) state.CreditUpdate {
+// nextCredit moves a hall's credit towards what is due, as far as the room for credits allows.
+func (e *enclave) nextCredit(now clock.Time, c state.LoadCredit, due, room power.Watts) state.CreditUpdate {
 	s, ping, raise := e.leader.state, &e.tenure.ping, &e.tenure.raise
 	next := state.CreditUpdate{Watts: c.Published.Watts, Held: c.Held}
 	acknowledged, unpaid := ping.Credit.Version == c.Published.Version, ping.Unpaid
@@ -148,7 +163,7 @@ func (e *enclave) nextCredit(now clock.Time, c state.LoadCredit, due power.Watts
 	case e.tenure.summary.Roster >= ping.Revision: // an older summary may not say that the hall's cuts are unproven
 		next.Held = min(c.Held, max(unpaid, next.Watts))
 	}
-	fits := min(due, max(c.Held+s.RoomForCredits(), next.Watts))
+	fits := min(due, max(c.Held+room, next.Watts))
 	switch {
 	case !c.Published.IsKept(): // the hall has been going by what was due
 		next.Watts = fits
@@ -189,14 +204,14 @@ func (e *enclave) tellOfLoads(now clock.Time, ping *wire.HallPing, told *wire.Ce
 	credit, counted := s.CreditOf(e.Name).Published, ping.Loads.Counted
 	var due power.Watts
 	if ping.Loads.WhenSilent > 0 {
-		due = l.dueCredits(now, countedLoads, state.Worst)[e]
+		due = l.divideCredits(now, countedLoads, state.Worst).due(e)
 	}
 	if e.unpayable(ping.Loads.WhenSilent) > 0 && !s.Schedule.MeterSeesHalls() && !e.Hall.Outside() {
 		told.Lowering = uint32(math.Ceil(s.LoweringTime(s.Slowest().Write).Seconds()))
 	}
 	if credit.IsKept() && ping.KeepsCredit {
 		if told.Credit, told.Unfit = credit, max(counted-due, 0); ping.Loads.WhenSilent > 0 {
-			told.Counts = l.dueCredits(now, silentLoads, state.Worst)[e]
+			told.Counts = l.divideCredits(now, silentLoads, state.Worst).due(e)
 		}
 		return
 	}

@@ -275,7 +275,7 @@ func (e *enclave) otherHalls(now clock.Time) (room power.Watts, wants *water.Cur
 	if len(l.cap.claims) != len(l.enclaves) {
 		return 0, nil
 	}
-	var claims []allocate.Claim
+	claims := make([]allocate.Claim, 0, len(l.enclaves))
 	for i, other := range l.enclaves {
 		if other != e {
 			claims = append(claims, other.lastingClaim(now, l.cap.claims[i]))

@@ -63,8 +63,8 @@ func (s *State) RoomForCredits() power.Watts {
 	}
 	draw := s.mayDraw(s.capBudget())
 	room := s.RoomForHallsLoads(Now) - max(draw.Now-draw.OnceRaised, 0)
-	for _, l := range s.Schedule.Loads {
-		room -= l.Credit.Held
+	for i := range s.Schedule.Loads {
+		room -= s.Schedule.Loads[i].Credit.Held
 	}
 	return max(room, 0)
 }

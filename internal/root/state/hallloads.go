@@ -2,7 +2,6 @@ package state
 
 import (
 	"iter"
-	"slices"
 	"strings"
 	"time"
 
@@ -32,14 +31,21 @@ func (sc *Schedule) BehindMeter(l *Load) bool {
 
 // MeterSeesHalls reports whether a site has a meter on its whole feed.
 func (sc *Schedule) MeterSeesHalls() bool {
-	return slices.ContainsFunc(sc.Loads, func(m Load) bool { return m.Meter.IncludesNodes })
+	for i := range sc.Loads {
+		if sc.Loads[i].Meter.IncludesNodes {
+			return true
+		}
+	}
+	return false
 }
 
 // Counted yields the loads that add up.
 func (sc *Schedule) Counted() iter.Seq[*Load] {
 	return func(yield func(*Load) bool) {
+		meterSeesHalls := sc.MeterSeesHalls()
 		for i := range sc.Loads {
-			if l := &sc.Loads[i]; !sc.BehindMeter(l) && !yield(l) {
+			l := &sc.Loads[i]
+			if _, isSum := l.Hall(); !(isSum && meterSeesHalls) && !yield(l) {
 				return
 			}
 		}

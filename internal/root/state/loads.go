@@ -82,7 +82,12 @@ type LoadTerms struct {
 func (l Load) name() string { return l.Name }
 
 // Load returns the load with that name.
-func (sc *Schedule) Load(name string) (Load, bool) { return find(sc.Loads, name) }
+func (sc *Schedule) Load(name string) (Load, bool) {
+	if i, found := placeOf(sc.Loads, name); found {
+		return sc.Loads[i], true
+	}
+	return Load{}, false
+}
 
 // WhenSilent returns what it counts for once its meter is silent. Silence frees no watts, so
 // that is never less than the last reading.

@@ -1,0 +1,62 @@
+package root
+
+import (
+	"fmt"
+	"net/netip"
+	"testing"
+
+	"wattlease/internal/base/power"
+	"wattlease/internal/protocol/wire"
+	"wattlease/internal/root/state"
+)
+
+// meteredSite returns a site whose halls all have a load, and the last hall's ping.
+func meteredSite(halls int) (*desk, *wire.HallPing) {
+	d := newDeskFor(state.Genesis{IsSite: true, Cap: power.Watts(halls) * 10_000})
+	var ping *wire.HallPing
+	for i := range halls {
+		name, leader := fmt.Sprint("h", i), wire.Session{Manager: uint32(i + 1), Run: 1}
+		d.save(state.Request{Kind: state.AddHall, Name: name, Watts: 3000})
+		id := wire.HallID{Hall: name, Serial: d.state.Enclave(name).Hall.Serial}
+		summary := wire.Summary{Tenure: wire.Tenure{Session: leader}, Renewal: wire.Renewal{Number: 1}}
+		d.Receive(d.now, netip.MustParseAddrPort("127.0.0.1:1"), &wire.HallSummary{HallID: id, Terms: wire.HallTerms{Base: wire.Base{Watts: 3000}}, Summary: summary})
+		d.wait(sweep)
+		ping = &wire.HallPing{HallID: id, Leader: leader, AsksCeiling: true, KeepsCredit: true, Loads: wire.Loads{Metered: 1000, Counted: 1000, WhenSilent: 1500}}
+		d.ping(ping)
+	}
+	d.wait(2 * sweep)
+	return d, ping
+}
+
+func (d *desk) ping(m *wire.HallPing) { d.Receive(d.now, netip.MustParseAddrPort("127.0.0.1:1"), m) }
+
+// Every hall pings five times a second, so a site that made a claim for each hall every time had no time left to lend.
+func TestAPingMakesNothingForEachOtherHall(t *testing.T) {
+	allocations := func(halls int) float64 {
+		d, ping := meteredSite(halls)
+		if len(d.state.Schedule.Loads) != halls {
+			t.Fatalf("the site counts the loads of %d halls of %d", len(d.state.Schedule.Loads), halls)
+		}
+		return testing.AllocsPerRun(20, func() { d.ping(ping) })
+	}
+	if few, most := allocations(4), allocations(state.MaxHalls); most > few {
+		t.Errorf("a ping makes %v allocations with 4 halls, and %v with %d", few, most, state.MaxHalls)
+	}
+}
+
+func BenchmarkTheMostHalls(b *testing.B) {
+	d, ping := meteredSite(state.MaxHalls)
+	b.Run("ping", func(b *testing.B) {
+		for b.Loop() {
+			d.ping(ping)
+		}
+	})
+	b.Run("reading", func(b *testing.B) {
+		for b.Loop() {
+			ping.Loads.Metered ^= 1
+			ping.Loads.Counted = ping.Loads.Metered
+			d.ping(ping)
+			d.wait(sweep)
+		}
+	})
+}
