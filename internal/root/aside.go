@@ -58,6 +58,7 @@ type aside struct {
 	calls    []func()
 	messages []postponed
 	bytes    int // of the messages
+	agents   int // how many of them are announcements
 	encoder  wire.Encoder
 	decoder  wire.Decoder
 }
@@ -79,6 +80,9 @@ func (r *Root) Stuck(now clock.Time) bool {
 	}
 	return a.lent && a.since != 0 && now.Sub(a.since) > limit
 }
+
+// Swamped reports whether further announcements should wait elsewhere. A whole machine's would hold up managers' messages and every call for seconds.
+func (r *Root) Swamped() bool { return r.aside.agents >= postponedPerStep/2 }
 
 // Format returns that of the last entry applied.
 func (r *Root) Format() state.Format {
@@ -171,6 +175,9 @@ func (r *Root) receiveWhileBehind(now clock.Time, from netip.AddrPort, m wire.Me
 	if a.bytes < maxPostponedBytes {
 		data := a.encoder.Append(nil, m)
 		a.messages, a.bytes = append(a.messages, postponed{from, data}), a.bytes+len(data)
+		if m.Route().Kind == wire.KindAnnounce {
+			a.agents++
+		}
 	}
 }
 
@@ -189,7 +196,9 @@ func (r *Root) takeUpPostponed(now clock.Time) clock.Time {
 	a := &r.aside
 	for range min(len(a.messages), postponedPerStep) {
 		p := shift(&a.messages)
-		a.bytes -= len(p.data)
+		if a.bytes -= len(p.data); wire.KindOf(p.data[0]) == wire.KindAnnounce {
+			a.agents--
+		}
 		if m, err := a.decoder.Decode(p.data); err == nil { // it has been decoded once already
 			r.Receive(now, p.from, m)
 		}

@@ -1,6 +1,7 @@
 package root
 
 import (
+	"net/netip"
 	"sync"
 	"testing"
 	"time"
@@ -149,6 +150,23 @@ func TestAMessageThatComesDuringAnEntryIsHeardAfterIt(t *testing.T) {
 	release()
 	if e := d.leader.enclaves[0]; e.stuck() != 700 || e.tenure.summary.Roster != 1 {
 		t.Errorf("%v are stuck, by %+v", e.stuck(), e.tenure.summary)
+	}
+}
+
+func TestARootIsSwampedOnlyUntilItHasTakenUpTheAnnouncementsThatCameDuringAnEntry(t *testing.T) {
+	d := newDesk(datasheet.Ideal)
+	release, answered := d.holdWork(), false
+	d.save(longEntry)
+	d.step()
+	for waiting := 0; !d.Swamped(); waiting++ {
+		if waiting == postponedPerStep {
+			t.Fatal("more announcements are let in than a step takes up")
+		}
+		d.Receive(d.now, netip.MustParseAddrPort("127.0.0.1:1"), &wire.Announce{Node: "n1"})
+	}
+	d.Do(func() { answered = true })
+	if release(); !answered || d.Swamped() {
+		t.Errorf("after a step, the call is answered: %t; the root is swamped: %t", answered, d.Swamped())
 	}
 }
 

@@ -33,6 +33,10 @@ type backlog struct {
 	opened       int  // in this turn
 	takesReports bool // the socket has not been emptied for longestLine
 	reported     bool // a report has joined since it was last empty
+
+	decoder wire.Decoder
+	encoder wire.Encoder
+	scratch []byte
 }
 
 func (b *backlog) hasReports() bool { return b.reported && len(b.waiting) > 0 }
@@ -42,34 +46,41 @@ type subject uint64
 
 var subjectSeed = maphash.MakeSeed()
 
-// subjectOf reports false for a message that never waits.
-func (b *backlog) subjectOf(p Packet) (subject, bool) {
-	var text []byte
-	switch kind := seal.Kind(p.Sealed); {
-	case kind == wire.KindAnnounce:
-		text = seal.Body(p.Sealed)
-	case kind == wire.KindReport && b.takesReports:
-		text = seal.Node(p.Sealed)
-	default:
-		return 0, false
+func (b *backlog) subjectOf(p Packet) subject {
+	text := seal.Node(p.Sealed)
+	if seal.Kind(p.Sealed) == wire.KindAnnounce {
+		text = b.withoutClock(seal.Body(p.Sealed))
 	}
-	return subject(maphash.Comparable(subjectSeed, p.Peer) ^ maphash.Bytes(subjectSeed, text)), true
+	return subject(maphash.Comparable(subjectSeed, p.Peer) ^ maphash.Bytes(subjectSeed, text))
 }
+
+// withoutClock returns what an announcement has in common with its repeats. That is valid until the next call.
+func (b *backlog) withoutClock(body []byte) []byte {
+	m, _ := b.decoder.Decode(body) // one that makes no sense is refused when it is opened
+	if a, ok := m.(*wire.Announce); ok {
+		a.Clock = 0
+		b.scratch = b.encoder.Append(b.scratch[:0], a)
+		return b.scratch
+	}
+	return body
+}
+
+func (l *Loop) swamped() bool { return l.config.Swamped != nil && l.config.Swamped() }
 
 // postpone reports whether a message must wait for a later turn.
 func (l *Loop) postpone(p Packet) bool {
-	b := &l.backlog
-	s, mayWait := b.subjectOf(p)
-	if !mayWait {
+	b, kind := &l.backlog, seal.Kind(p.Sealed)
+	if mayWait := kind == wire.KindAnnounce || kind == wire.KindReport && b.takesReports; !mayWait {
 		return false
 	}
-	if b.opened < nodesPerTurn {
+	if b.opened < nodesPerTurn && !l.swamped() {
 		b.opened++
 		return false
 	}
-	if l.config.Awaited != nil && seal.Kind(p.Sealed) == wire.KindReport && l.config.Awaited(seal.Node(p.Sealed)) {
+	if l.config.Awaited != nil && kind == wire.KindReport && l.config.Awaited(seal.Node(p.Sealed)) {
 		return false
 	}
+	s := b.subjectOf(p)
 	older, waits := b.newest[s]
 	if b.bytes-len(older.Sealed)+len(p.Sealed) > maxBacklog {
 		if !p.Joined { // it is datagrams that are counted
@@ -85,7 +96,7 @@ func (l *Loop) postpone(p Packet) bool {
 	}
 	b.bytes += len(p.Sealed) - len(older.Sealed)
 	p.Sealed = append(older.Sealed[:0], p.Sealed...)
-	b.newest[s], b.reported = p, b.reported || seal.Kind(p.Sealed) == wire.KindReport
+	b.newest[s], b.reported = p, b.reported || kind == wire.KindReport
 	return true
 }
 
@@ -93,7 +104,7 @@ func (l *Loop) postpone(p Packet) bool {
 func (l *Loop) catchUp() {
 	b := &l.backlog
 	b.opened = 0
-	for began := time.Now(); len(b.waiting) > 0 && (b.opened == 0 || time.Since(began) < min(l.readFor, longestCatchUp)); {
+	for began := time.Now(); len(b.waiting) > 0 && !l.swamped() && (b.opened == 0 || time.Since(began) < min(l.readFor, longestCatchUp)); {
 		some, now := b.waiting[:min(len(b.waiting), nodesPerTurn)], l.config.Clock.Now()
 		for _, s := range some {
 			p := b.newest[s]

@@ -2,6 +2,7 @@ package datagram
 
 import (
 	"fmt"
+	"net"
 	"net/netip"
 	"testing"
 	"time"
@@ -43,6 +44,55 @@ func TestAHeartbeatPassesAFloodOfAnnouncementsAndOnlyRepeatsAreLost(t *testing.T
 	}
 	if len(got) != flood+1 {
 		t.Fatalf("%d of %d messages arrived", len(got), flood+1)
+	}
+}
+
+// swampedRoot returns the loop of a root that takes no announcements until it is told to, and an agent's sealer.
+func swampedRoot(t *testing.T) (l *Loop, got *arrivals, relieve func(), agent *seal.Sealer) {
+	swamped := true
+	l, err := Listen(Config{Addr: loopback, Sealer: seal.ForRoot(secret), Buffer: LargeBuffer, Swamped: func() bool { return swamped }})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(l.Close)
+	got = new(arrivals)
+	l.handler = got
+	return l, got, func() { swamped = false }, seal.ForNodes(map[string]seal.Key{"a": secret.Node("a")})
+}
+
+func TestAnnouncementsWaitUnopenedForASwampedRootAndARepeatTakesTheOlderOnesPlace(t *testing.T) {
+	l, got, relieve, agent := swampedRoot(t)
+	for i, echo := range []uint64{0, 0, 7, 0} { // the third answers a probe
+		sealed, _ := agent.Seal(nil, &wire.Announce{Node: "a", Echo: echo, Clock: clock.Time(i + 1)})
+		l.unpack(loopback, sealed)
+	}
+	if l.deliverArrivals(0); l.turn(false) || len(*got) != 0 {
+		t.Fatalf("the loop does not rest, or has delivered some: %v", *got)
+	}
+	for relieve(); l.turn(false); {
+	}
+	if len(*got) != 2 {
+		t.Errorf("%d announcements arrived", len(*got))
+	}
+}
+
+// A full socket loses managers' heartbeats too.
+func TestATurnWithABacklogEmptiesTheSocket(t *testing.T) {
+	l, _, _, agent := swampedRoot(t)
+	sender, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(l.Addr()))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer sender.Close()
+	const sent = 2*batchSize + 1
+	for run := range uint64(sent) {
+		sealed, _ := agent.Seal(nil, &wire.Announce{Node: "a", Run: run})
+		if _, err := sender.Write(sealed); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if l.turn(false); len(l.backlog.waiting) != sent { // a first turn has no time for reading
+		t.Errorf("the turn read %d of %d", len(l.backlog.waiting), sent)
 	}
 }
 

@@ -74,6 +74,7 @@ func (s *Server) connect(addr netip.AddrPort) error {
 	s.loop, err = datagram.Listen(datagram.Config{
 		Addr: addr, Sealer: seal.ForRoot(secret), Buffer: datagram.LargeBuffer,
 		Clock: c.Clock, Log: c.Log, Filter: c.Filter, Network: c.Network, WatchNeighbours: true,
+		Swamped:      func() bool { return s.root.Swamped() },
 		OtherVersion: func(node string, serial uint64) { s.root.HeardOtherVersion(node, serial) },
 	})
 	if err != nil {
