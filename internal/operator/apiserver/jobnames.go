@@ -2,6 +2,7 @@ package apiserver
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -26,15 +27,24 @@ func (s *server) findJobByName(ctx context.Context, name string) (api.JobReport,
 	case err != nil:
 		return api.JobReport{}, err
 	case len(ids) == 0:
-		return api.JobReport{}, noSuchJob(name)
+		return api.JobReport{}, s.noSuchJob(name)
 	case len(ids) > 1:
 		return api.JobReport{}, problemf(api.CodeNotFound, "%d jobs are named %q; ask for one by its id: %s", len(ids), name, listIDs(ids))
 	}
 	return s.findJob(ctx, ids[0])
 }
 
-func noSuchJob(id string) *api.Problem {
-	return problemf(api.CodeNotFound, "no job %q is running, and none with that id has ended in the last %d days; see `wattlease job list`", id, joblog.JobDays)
+func (s *server) noSuchJob(id string) *api.Problem {
+	return problemf(api.CodeNotFound, "no job %q is running, and none with that id %s; see `wattlease job list`", id, s.hasEndedLately())
+}
+
+// hasEndedLately says what the lack of a record rules out. Days may have gone early, and some time may have no records.
+func (s *server) hasEndedLately() string {
+	extent, err := s.root.Jobs().Extent()
+	if err != nil || !extent.HasAllFrom(joblog.DayOf(s.root.Now())-joblog.JobDays+1) {
+		return fmt.Sprintf("has a record, but part of the last %d days has none", joblog.JobDays)
+	}
+	return fmt.Sprintf("has ended in the last %d days", joblog.JobDays)
 }
 
 // nameParts returns nil unless the id is that of a heterogeneous job or of an array, whose parts and tasks have a record each.

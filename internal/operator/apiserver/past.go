@@ -33,7 +33,7 @@ func (s *server) findJob(ctx context.Context, id string) (api.JobReport, error) 
 	case len(runs) > 0:
 		return overview.DescribeJob(runs), nil
 	}
-	return api.JobReport{}, noSuchJob(id)
+	return api.JobReport{}, s.noSuchJob(id)
 }
 
 // runsOf returns one user's runs, or with "" anybody's.

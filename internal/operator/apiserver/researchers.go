@@ -8,7 +8,6 @@ import (
 
 	"wattlease/internal/operator/api"
 	"wattlease/internal/operator/overview"
-	"wattlease/internal/root/joblog"
 	"wattlease/internal/root/state"
 )
 
@@ -72,7 +71,7 @@ func (s *server) findOwnJob(ctx context.Context, user, word string) (api.JobRepo
 		return api.JobReport{}, err
 	}
 	if len(runs) == 0 {
-		return api.JobReport{}, problemf(api.CodeNotFound, "%s has no job %.100q that runs, or has ended in the last %d days; see `wattlease job list --since 7d`", user, word, joblog.JobDays)
+		return api.JobReport{}, problemf(api.CodeNotFound, "%s has no job %.100q that runs, or %s; see `wattlease job list --since 7d`", user, word, s.hasEndedLately())
 	}
 	return overview.DescribeJob(runs), nil
 }

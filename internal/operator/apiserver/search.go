@@ -52,10 +52,9 @@ func (s *server) findRuns(ctx context.Context, in *api.RunQuery) (a *answer[api.
 func searchArchive(fresh overview.Search, unsaved []billing.Record, archive *joblog.Keeper, onlyOwn bool) (found api.FoundRuns, _ error) {
 	err := archive.Search(func(extent joblog.Extent, sift joblog.Sift) error {
 		search := fresh
-		fitting := func(day joblog.Day) ([]billing.Record, error) { return sift(day, search.MayFit, search.Fits) }
-		err := search.Gather(unsaved, extent.Moved, extent.Days, fitting)
+		err := search.Gather(unsaved, extent.Moved, extent.Days, sift)
 		if err == nil && onlyOwn {
-			err = search.HideLastRecord(unsaved, extent.Moved, extent.Days, fitting)
+			err = search.HideLastRecord(unsaved, extent.Moved, extent.Days, sift)
 		}
 		found = search.Answer(extent)
 		return err

@@ -1,12 +1,63 @@
 package overview
 
 import (
+	"fmt"
+	"runtime"
+	"slices"
 	"testing"
+	"weak"
 
 	"wattlease/internal/operator/api"
 	"wattlease/internal/root/billing"
 	"wattlease/internal/root/joblog"
 )
+
+func sifting(records []billing.Record) joblog.Sift {
+	return func(_ joblog.Day, _ func(int64, []byte) bool, take func(*billing.Record)) error {
+		for _, r := range records {
+			take(&r)
+		}
+		return nil
+	}
+}
+
+func TestASearchHoldsOnlyAboutAPageOfADaysRecords(t *testing.T) {
+	const jobs, limit = 1000, 90
+	var day []billing.Record
+	for i := range jobs {
+		order := i * 337 % jobs // each once
+		day = append(day, billing.Record{Label: billing.Label{Key: billing.Key{ID: fmt.Sprint(order), Started: 1}}, Ended: int64(5000 - order), Number: 1})
+	}
+	watched := func(d joblog.Day, mayFit func(int64, []byte) bool, take func(*billing.Record)) error {
+		var shown []weak.Pointer[billing.Record]
+		err := sifting(day)(d, mayFit, func(r *billing.Record) {
+			shown = append(shown, weak.Make(r))
+			take(r)
+		})
+		runtime.GC()
+		if held := len(slices.DeleteFunc(shown, func(r weak.Pointer[billing.Record]) bool { return r.Value() == nil })); held > 3*limit {
+			t.Fatalf("a page of %d holds %d records", limit, held)
+		}
+		return err
+	}
+	listed := 0
+	for query := (api.RunQuery{Limit: limit}); listed == 0 || query.After != ""; {
+		search, err := NewSearch(query, 1, 5)
+		if err != nil || search.Gather(nil, nil, []joblog.Day{0}, watched) != nil {
+			t.Fatal(err)
+		}
+		found := search.Answer(joblog.Extent{})
+		for _, r := range found.Runs {
+			if r.ID != fmt.Sprint(listed) {
+				t.Fatalf("job %s is in place %d", r.ID, listed)
+			}
+			listed++
+		}
+		if query.After = found.Next; query.After == "" && listed != jobs {
+			t.Fatalf("the pages have %d of %d jobs", listed, jobs)
+		}
+	}
+}
 
 func TestARunThatEndsBetweenTwoPagesIsListedOnce(t *testing.T) {
 	run := func(id string, ended int64, number uint64) billing.Record {
@@ -15,7 +66,7 @@ func TestARunThatEndsBetweenTwoPagesIsListedOnce(t *testing.T) {
 	query, listed := api.RunQuery{Limit: 2}, ""
 	page := func(last uint64, unsaved []billing.Record, saved ...billing.Record) {
 		search, err := NewSearch(query, last, 0)
-		if err != nil || search.Gather(unsaved, nil, []joblog.Day{0}, func(joblog.Day) ([]billing.Record, error) { return saved, nil }) != nil {
+		if err != nil || search.Gather(unsaved, nil, []joblog.Day{0}, sifting(saved)) != nil {
 			t.Fatal(err)
 		}
 		found := search.Answer(joblog.Extent{})

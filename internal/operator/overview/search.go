@@ -40,6 +40,18 @@ type place struct {
 	id             string
 }
 
+type placedRun struct {
+	place
+	*billing.Record
+}
+
+func placeOf(day joblog.Day, r *billing.Record) place {
+	if day == unsavedDay {
+		return place{day, math.MaxInt64, r.Started, r.ID}
+	}
+	return place{day, r.FirstEnd(), r.Started, r.ID}
+}
+
 const placeFormat = "%d %d %d %q %d %d"
 
 func (p place) compare(other place) int {
@@ -70,8 +82,8 @@ func (s *Search) wants(day joblog.Day) bool {
 	return s.answer.Next == "" && day <= s.after.day
 }
 
-// MayFit is a quick test of a record that has not been decoded.
-func (s *Search) MayFit(started int64, encoded []byte) bool {
+// mayFit is a quick test of a record that has not been decoded.
+func (s *Search) mayFit(started int64, encoded []byte) bool {
 	return started < s.until && !slices.ContainsFunc(s.texts, func(text []byte) bool { return !bytes.Contains(encoded, text) }) &&
 		(s.query.Nodes == "" || s.mayHaveNodes(cmp.Or(billing.MembersIn(encoded), billing.Cut)))
 }
@@ -80,33 +92,33 @@ func (s *Search) mayHaveNodes(members string) bool {
 	return strings.HasSuffix(members, billing.Cut) || s.nodes.Meets(members)
 }
 
-// Fits reads only a record's label and its end.
-func (s *Search) Fits(r *billing.Record) bool {
+// fits reads only a record's label and its end.
+func (s *Search) fits(r *billing.Record) bool {
 	q := &s.query
 	return r.Started < s.until && cmp.Or(r.Ended, math.MaxInt64) >= s.since && r.Ended != r.Started && strings.Contains(cmp.Or(r.Title, r.ID), q.Name) &&
 		cmp.Or(q.User, r.Owner.User) == r.Owner.User && cmp.Or(q.Account, r.Owner.Account) == r.Owner.Account &&
 		(q.Nodes == "" || s.mayHaveNodes(r.Members))
 }
 
-// Gather fills the page. sift returns the fitting records of one of the days. unsaved has the runs that no record shows
-// as they are, and moved those whose records are not under the day of their first end.
-func (s *Search) Gather(unsaved, moved []billing.Record, days []joblog.Day, sift func(joblog.Day) ([]billing.Record, error)) error {
-	byDay, changed, read := map[joblog.Day][]billing.Record{}, map[billing.Key]bool{}, map[joblog.Day]bool{}
-	file := func(day joblog.Day, r billing.Record) {
+// Gather fills the page. unsaved has the runs that no record shows as they are, and moved
+// those whose records are not under the day of their first end.
+func (s *Search) Gather(unsaved, moved []billing.Record, days []joblog.Day, sift joblog.Sift) error {
+	byDay, changed, read := map[joblog.Day][]placedRun{}, map[billing.Key]bool{}, map[joblog.Day]bool{}
+	file := func(day joblog.Day, r *billing.Record) {
 		if r.First() > s.saved {
 			day = unsavedDay
 		}
-		byDay[day] = append(byDay[day], r)
+		byDay[day] = s.shortlist(byDay[day], placedRun{placeOf(day, r), r})
 	}
 	for _, runs := range [][]billing.Record{unsaved, moved} { // not joined, since all searches share unsaved
 		for _, r := range runs {
 			outdated := changed[r.Key]
 			switch changed[r.Key] = true; {
-			case outdated || !s.Fits(&r):
+			case outdated || !s.fits(&r):
 			case r.Number == 0 || r.Ended == 0:
-				file(unsavedDay, r)
+				file(unsavedDay, &r)
 			default:
-				file(joblog.DayOf(time.UnixMilli(r.FirstEnd())), r)
+				file(joblog.DayOf(time.UnixMilli(r.FirstEnd())), &r)
 			}
 		}
 	}
@@ -121,15 +133,16 @@ func (s *Search) Gather(unsaved, moved []billing.Record, days []joblog.Day, sift
 			if read[day] || day != group && !mayHaveNew || day < joblog.DayOf(s.query.Since) {
 				continue
 			}
-			records, err := sift(day)
+			err := sift(day, s.mayFit, func(r *billing.Record) {
+				if s.fits(r) && !changed[r.Key] {
+					file(day, r)
+				}
+			})
 			if read[day] = true; err != nil {
 				return err
 			}
-			for _, r := range slices.DeleteFunc(records, func(r billing.Record) bool { return changed[r.Key] }) {
-				file(day, r)
-			}
 		}
-		s.add(group, byDay[group])
+		s.add(byDay[group])
 		delete(byDay, group)
 	}
 	return nil
@@ -137,27 +150,26 @@ func (s *Search) Gather(unsaved, moved []billing.Record, days []joblog.Day, sift
 
 // HideLastRecord follows a first page, for a caller who may not know how many other jobs there are. The next page is told
 // the number of the last record that fits, which parts the fitting ones just as the cluster's last does.
-func (s *Search) HideLastRecord(unsaved, moved []billing.Record, days []joblog.Day, sift func(joblog.Day) ([]billing.Record, error)) error {
+func (s *Search) HideLastRecord(unsaved, moved []billing.Record, days []joblog.Day, sift joblog.Sift) error {
 	if s.answer.Next == "" || s.query.After != "" {
 		return nil
 	}
 	var last uint64
-	look := func(records []billing.Record) {
-		for i := range records {
-			if r := &records[i]; r.First() <= s.saved && s.Fits(r) {
-				last = max(last, r.First())
-			}
+	look := func(r *billing.Record) {
+		if r.First() <= s.saved && s.fits(r) {
+			last = max(last, r.First())
 		}
 	}
-	look(unsaved)
-	look(moved)
+	for _, records := range [][]billing.Record{unsaved, moved} {
+		for i := range records {
+			look(&records[i])
+		}
+	}
 	for _, day := range days {
 		if day >= joblog.DayOf(s.query.Since) {
-			records, err := sift(day)
-			if err != nil {
+			if err := sift(day, s.mayFit, look); err != nil {
 				return err
 			}
-			look(records)
 		}
 	}
 	s.saved = last
@@ -169,27 +181,30 @@ func (s *Search) next() string {
 	return fmt.Sprintf(placeFormat, s.after.day, s.after.ended, s.after.started, s.after.id, s.saved, s.today)
 }
 
-// add takes the fitting runs of one day.
-func (s *Search) add(day joblog.Day, records []billing.Record) {
-	placeOf := func(r *billing.Record) place {
-		if day == unsavedDay {
-			return place{day, math.MaxInt64, r.Started, r.ID}
-		}
-		return place{day, r.FirstEnd(), r.Started, r.ID}
+// shortlist adds a run to those of one day that the page may have. One more than fit shows that there is a next page.
+func (s *Search) shortlist(runs []placedRun, r placedRun) []placedRun {
+	if s.after.compare(r.place) >= 0 {
+		return runs
 	}
-	var fresh []*billing.Record
-	for i := range records {
-		if r := &records[i]; s.after.compare(placeOf(r)) < 0 {
-			fresh = append(fresh, r)
-		}
+	if needed := s.query.Limit + 1; len(runs) == 2*needed {
+		runs = inOrder(runs)[:needed]
 	}
-	slices.SortFunc(fresh, func(a, b *billing.Record) int { return placeOf(a).compare(placeOf(b)) })
-	for _, r := range fresh {
+	return append(runs, r)
+}
+
+func inOrder(runs []placedRun) []placedRun {
+	slices.SortFunc(runs, func(a, b placedRun) int { return a.compare(b.place) })
+	return runs
+}
+
+// add takes one day's shortlist.
+func (s *Search) add(runs []placedRun) {
+	for _, r := range inOrder(runs) {
 		if len(s.answer.Runs) == s.query.Limit {
 			s.answer.Next = s.next()
 			return
 		}
-		s.answer.Runs, s.after = append(s.answer.Runs, describeRun(r)), placeOf(r)
+		s.answer.Runs, s.after = append(s.answer.Runs, describeRun(r.Record)), r.place
 		if s.query.Nodes != "" && !s.nodes.Meets(billing.WholePart(r.Members)) {
 			s.answer.Unsure++
 		}

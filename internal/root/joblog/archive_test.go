@@ -135,12 +135,21 @@ func TestAFloodOfJobsOrNamesTakesBoundedRoom(t *testing.T) {
 	if got := must(k.Usage(ByUser, 1, 1)); len(got.Names) != maxNames || got.Others.Runs != 100 {
 		t.Errorf("%d names, and %d jobs of others", len(got.Names), got.Others.Runs)
 	}
+	if !must(k.Extent()).HasAllFrom(1) {
+		t.Error("a day that fits is said to lack records")
+	}
 	flood(2, 3000)
+	if must(k.Extent()).HasAllFrom(1) {
+		t.Error("a day that went early is said to have its records")
+	}
 	if len(must(k.Runs("1-0"))) != 0 || must(k.Usage(ByAccount, 1, 2)).Names[""].Runs != maxNames+3100 {
 		t.Error("the older day should have only its totals left")
 	}
 	if flood(2, 10_000) == 0 {
 		t.Error("one day took more than all the room")
+	}
+	if must(k.Extent()).HasAllFrom(2) {
+		t.Error("a full day is said to have all its records")
 	}
 }
 

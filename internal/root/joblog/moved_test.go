@@ -54,11 +54,14 @@ func TestASearchFindsARecordThatGoesToADayWhichItHasRead(t *testing.T) {
 	must(0, k.Search(func(extent Extent, sift Sift) error {
 		found = nil
 		for _, day := range slices.Backward(extent.Days) {
-			records, err := sift(day, func(int64, []byte) bool { return true }, func(r *billing.Record) bool { return r.ID == "7" })
+			err := sift(day, func(int64, []byte) bool { return true }, func(r *billing.Record) {
+				if r.ID == "7" {
+					found = append(found, *r)
+				}
+			})
 			if err != nil {
 				return err
 			}
-			found = append(found, records...)
 			correct()
 		}
 		return nil

@@ -1,6 +1,7 @@
 package joblog
 
 import (
+	"bytes"
 	"maps"
 	"slices"
 	"time"
@@ -77,7 +78,12 @@ func (k *Keeper) FromEarlierEpochs(since int64) (all []billing.Record, _ error) 
 		for _, day := range extent.Days {
 			if err == nil && day >= DayOf(time.UnixMilli(since)) {
 				var found []billing.Record
-				found, err = sift(day, func(int64, []byte) bool { return true }, func(r *billing.Record) bool { return epochOf(r.Number) < epoch && r.Ended > since })
+				err = sift(day, func(int64, []byte) bool { return true }, func(r *billing.Record) {
+					if epochOf(r.Number) < epoch && r.Ended > since {
+						found = append(found, *r)
+					}
+				})
+				slices.SortFunc(found, func(a, b billing.Record) int { return bytes.Compare(jobKey(a.Key), jobKey(b.Key)) })
 				all = append(all, found...)
 			}
 		}

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -23,6 +24,12 @@ type Extent struct {
 	Moved    []billing.Record // those whose ends have been corrected into another day
 }
 
+// HasAllFrom reports whether every job that has ended on that day or later has its record.
+func (e Extent) HasAllFrom(first Day) bool {
+	reaches := func(p Period) bool { return p.Until > first.Time().UnixMilli() }
+	return e.Sealed < first && !slices.ContainsFunc(slices.Concat(e.Lost, e.Unlisted), reaches)
+}
+
 // Extent describes the archive. Call AwaitWhole first.
 func (k *Keeper) Extent() (extent Extent, _ error) {
 	err := k.view(func(c *contents) {
@@ -32,9 +39,9 @@ func (k *Keeper) Extent() (extent Extent, _ error) {
 	return extent, err
 }
 
-// Sift returns those of one day's records that keep accepts. Decoding takes most of the time, so mayKeep first sees
-// each record's start and its CBOR. Both are called from several goroutines at once.
-type Sift func(day Day, mayKeep func(started int64, encoded []byte) bool, keep func(*billing.Record) bool) ([]billing.Record, error)
+// Sift shows take one day's records, one at a time and in no order. A day's would take gigabytes together. Decoding takes most
+// of the time, so mayFit first sees each record's start and its CBOR. That is called from several goroutines at once.
+type Sift func(day Day, mayFit func(started int64, encoded []byte) bool, take func(*billing.Record)) error
 
 var errMoved = errors.New("a record has been corrected into another day")
 
@@ -44,8 +51,8 @@ func (k *Keeper) Search(read func(Extent, Sift) error) error {
 	for {
 		extent, err := k.Extent()
 		if err == nil {
-			err = read(extent, func(day Day, mayKeep func(int64, []byte) bool, keep func(*billing.Record) bool) ([]billing.Record, error) {
-				return k.sift(extent.Moved, day, mayKeep, keep)
+			err = read(extent, func(day Day, mayFit func(int64, []byte) bool, take func(*billing.Record)) error {
+				return k.sift(extent.Moved, day, mayFit, take)
 			})
 		}
 		if !errors.Is(err, errMoved) {
@@ -54,8 +61,13 @@ func (k *Keeper) Search(read func(Extent, Sift) error) error {
 	}
 }
 
-func (k *Keeper) sift(moved []billing.Record, day Day, mayKeep func(int64, []byte) bool, keep func(*billing.Record) bool) ([]billing.Record, error) {
-	var kept [sievesAtOnce][]billing.Record
+func (k *Keeper) sift(moved []billing.Record, day Day, mayFit func(int64, []byte) bool, take func(*billing.Record)) error {
+	var taking sync.Mutex
+	takeInTurn := func(r billing.Record) {
+		taking.Lock()
+		defer taking.Unlock()
+		take(&r)
+	}
 	var outdated bool
 	err := k.view(func(c *contents) {
 		if outdated = !slices.EqualFunc(moved, c.moved(), func(a, b billing.Record) bool { return a.Number == b.Number }); outdated {
@@ -68,10 +80,10 @@ func (k *Keeper) sift(moved []billing.Record, day Day, mayKeep func(int64, []byt
 			sift := func() error {
 				for _, key := range keys[i*len(keys)/sievesAtOnce : (i+1)*len(keys)/sievesAtOnce] {
 					_, value := cursor.Seek(key)
-					if _, encoded := splitStored(jobs.data(key, value)); mayKeep(int64(binary.BigEndian.Uint64(key[len(key)-8:])), encoded) {
+					if _, encoded := splitStored(jobs.data(key, value)); mayFit(int64(binary.BigEndian.Uint64(key[len(key)-8:])), encoded) {
 						var stored storedRecord
-						if jobs.read(key, value, &stored); keep(&stored.Record) {
-							kept[i] = append(kept[i], stored.asSaved())
+						if jobs.read(key, value, &stored); jobs.err == nil {
+							takeInTurn(stored.asSaved())
 						}
 					}
 				}
@@ -83,7 +95,7 @@ func (k *Keeper) sift(moved []billing.Record, day Day, mayKeep func(int64, []byt
 		c.fail(c.Lacks.check())
 	})
 	if err == nil && outdated {
-		return nil, errMoved
+		return errMoved
 	}
-	return slices.Concat(kept[:]...), err
+	return err
 }
