@@ -1,38 +1,37 @@
 #!/bin/bash
-# A site has 256 live halls, the most that it takes, and each sends a noisy reading of its cooling every second. No fault. It needs 32 idle cores; HALLS=32 needs 6.
+# A site has 256 halls, the most that it takes, and each has a meter. The last 16 are live, and send a noisy reading every second. To spare the
+# machine the others have stopped, so the site counts their fallbacks. It needs 3 idle cores; LIVE=256 needs over 32, and HALLS sets another number.
 # Right (promises.md, cap_change and reuse): a lowering at the site is enforced within 5 s, its leader stays, and the halls use their loans.
-# Wrong: each step of the site's leader cost the cube of the number of halls, so it stopped answering, and every hall went down to its base.
-# CONTROL=1 sends no readings.
-[[ ${LARGE:-} ]] || { echo "this would starve every other script: run it alone, with LARGE=1"; exit 2; }
+# Wrong: each step of the site's leader cost the cube of the number of halls with loads, so it stopped answering. CONTROL=1 has no loads.
 . "$(dirname "$0")/../lib/sitelib.sh"
-HALLS=${HALLS:-256}
+HALLS=${HALLS:-256} LIVE=${LIVE:-16}
 mapfile -t cores < <(python3 -c 'import os; print(*sorted(os.sched_getaffinity(0)), sep="\n")')
 own=$((${#cores[@]} > 8 ? 3 : 1)) # the site's roots keep these to themselves, as they would their machines
 on() { taskset -pc "$(IFS=,; echo "$*")" $$ >/dev/null; }
-on "${cores[@]:0:own}"; site $((HALLS * 10))kW; on "${cores[@]:own}"
+on "${cores[@]:0:own}"; site $((HALLS * 7500 + LIVE * 2500))W; on "${cores[@]:own}"
 
-# Each hall has four nodes that want 3kW. To spare this machine, its disks are in memory, and its third root stops once it has joined.
-net() { echo "127.$((101 + $1 / 200)).$(($1 % 200))"; }
-prepare() { wl init "$D/h$1" --nodes "h$1n[1-4]" --cap 12kW --feed 20kW --roots "$(net "$1").1,$(net "$1").2,$(net "$1").3" && at site hall add "h$1" 6kW --no-wait && at site hall ticket "h$1" >"$D/h$1/ticket"; }
-join() { at "h$1" site join - --no-wait --timeout 60s <"$D/h$1/ticket"; }
-for_all() {
-	local lane h lanes=()
-	for lane in {1..16}; do for ((h = lane; h <= HALLS; h += 16)); do "$1" $h >/dev/null || exit; done & lanes+=($!); done
-	for lane in "${lanes[@]}"; do wait "$lane" || unfit "$1 failed"; done
-}
-export GOMAXPROCS=1; thirds=()
-for_all prepare
-for ((h = 1; h <= HALLS; h++)); do
+# Each hall has four nodes that want 3kW, a base of 6kW, and its disks in memory.
+start_hall() {
+	local name=h$1 net=127.$((101 + $1 / 200)).$(($1 % 200)) n
+	wl init "$D/$name" --nodes "${name}n[1-4]" --cap 12kW --feed 20kW --roots "$net.1,$net.2,$net.3" >/dev/null || unfit "init failed"
 	for n in 1 2 3; do
-		mkdir "$RUNTIME_DIRECTORY/h$h-$n"
-		RUNTIME_DIRECTORY=$RUNTIME_DIRECTORY/h$h-$n bg hall "$WL" root --create --cap 12kW --cluster "$D/h$h" --id $n --data "$RUNTIME_DIRECTORY/h$h-$n/data"
+		mkdir "$RUNTIME_DIRECTORY/$name-$n"
+		RUNTIME_DIRECTORY=$RUNTIME_DIRECTORY/$name-$n bg hall "$WL" root --create --cap 12kW --cluster "$D/$name" --id $n --data "$RUNTIME_DIRECTORY/$name-$n/data"
 	done
-	thirds+=("$PID_hall")
-	bg hall "$WL" manager --cluster "$D/h$h" --id 1 --listen "$(net $h).4:0"
-	bg hall "$WL" node --cluster "$D/h$h" --name "h${h}n[1-4]" --listen "$(net $h).5:0" --demand 3kW
+	bg hall "$WL" manager --cluster "$D/$name" --id 1 --listen "$net.4:0"
+	bg hall "$WL" node --cluster "$D/$name" --name "${name}n[1-4]" --listen "$net.5:0" --demand 3kW
+}
+join() {
+	at site hall add "h$1" 6kW --no-wait && at site hall ticket "h$1" | at "h$1" site join - --wait 20s --timeout 20s &&
+		{ [ -n "${CONTROL:-}" ] || at "h$1" load set cooling 1kW --ttl 5m --fallback 1.5kW; }
+}
+export GOMAXPROCS=1
+for ((first = 1; first <= HALLS; first += LIVE)); do
+	((first == 1)) || { kill -KILL "${PIDS[@]}"; wait "${PIDS[@]}" 2>/dev/null; rm -rf "$RUNTIME_DIRECTORY"/h*; }
+	PIDS=() joins=()
+	for ((h = first; h < first + LIVE; h++)); do start_hall $h; done
+	for ((h = first; h < first + LIVE; h++)); do join $h >/dev/null & joins+=($!); done
+	for id in "${joins[@]}"; do wait "$id" || { echo "the site fails with $((h - 1)) halls"; exit 1; }; done
 done
-for_all join
-kill "${thirds[@]}"
-within 60 status_is ".answering == $((HALLS * 4)) and .setting_w > 0.9 * .cap_w" --cluster "$D/site" || echo "the halls do not use the cap"
-echo "up after $SECONDS s"
-D=$D NET=$NET python3 "$(dirname "$0")/metered.py" "$HALLS" "$PID_site1" "$PID_site2" "$PID_site3"
+echo "all had joined after $SECONDS s"; sleep 6 # for the loans of those that have stopped
+D=$D NET=$NET python3 "$(dirname "$0")/metered.py" "$HALLS" "$LIVE" "$PID_site1" "$PID_site2" "$PID_site3"

@@ -1,4 +1,4 @@
-"""metered.py HALLS PID PID PID: plays each hall's meter for many-metered-halls.sh, and judges the site, whose roots have those ids."""
+"""metered.py HALLS LIVE PID PID PID: plays each live hall's meter for many-metered-halls.sh, and judges the site, whose roots have those ids."""
 
 import http.client
 import json
@@ -11,7 +11,8 @@ import time
 from pathlib import Path
 from typing import Any
 
-HALLS, SITE_PIDS = int(sys.argv[1]), sys.argv[2:]
+HALLS, LIVE, SITE_PIDS = int(sys.argv[1]), int(sys.argv[2]), sys.argv[3:]
+CAP = HALLS * 7500 + LIVE * 2500
 
 
 class Cluster:
@@ -47,38 +48,31 @@ def cpu(pid: str) -> float:
 
 
 def counters() -> list[float]:
-    everyone = [p.name for p in Path("/proc").iterdir() if p.name.isdigit()]
-    return [time.time(), site("/v1/status").get("revision", 0), first("/v1/status").get("revision", 0), sum(map(cpu, everyone)), *map(cpu, SITE_PIDS)]
+    """A change that alters nothing still says how long the log is."""
+    return [time.time(), site("/v1/cap", {"cap_w": CAP}).get("revision", 0), last("/v1/cap", {"cap_w": 12000}).get("revision", 0), *map(cpu, SITE_PIDS)]
 
 
 def elections() -> int:
     return json.dumps(site("/v1/history?who=the+cluster")).count('"election"')
 
 
-def judge(phase: str) -> bool:
-    before, used = counters(), []
-    while time.time() < before[0] + 5:
-        status = site("/v1/status")
-        used.append(status.get("setting_w", 0) / status.get("ceiling_w", 1))
-        time.sleep(0.5)
-    after = counters()
-    _, entries, halls_entries, cores, *sites_cores = [(b - a) / (after[0] - before[0]) for a, b in zip(before, after, strict=True)]
-    began = time.time()
-    saved = site("/v1/cap", {"cap_w": HALLS * 9000})
-    enforced = bool(site(f"/v1/revisions/{saved.get('revision')}?wait_ms=5000").get("enforced"))
-    print(f"{phase}: lowering enforced {enforced} after {time.time() - began:.2f} s; ceiling used {min(used):.1%} to {max(used):.1%};", end=" ")
-    print(f"entries a second: site {entries:.0f}, one hall {halls_entries:.0f}; cores: site's leader {max(sites_cores):.2f}, all {cores:.1f}", flush=True)
-    site("/v1/cap", {"cap_w": HALLS * 10000})
-    return enforced and min(used) > 0.9
-
-
-site, first = Cluster("site", os.environ["NET"] + ".1"), hall(1)
+site, last = Cluster("site", os.environ["NET"] + ".1"), hall(HALLS)
 elected = elections()
-right = judge("no loads")
 if not os.environ.get("CONTROL"):
-    for number in range(1, HALLS + 1):
+    for number in range(HALLS - LIVE + 1, HALLS + 1):
         threading.Thread(target=meter, args=(number,), daemon=True).start()
-    time.sleep(5)
-    right = judge("meters") and right
-print("the site's elections:", elected, "at first, and now", now := elections())
-sys.exit(0 if right and now == elected else 1)
+time.sleep(3)
+
+before, loans = counters(), []
+while time.time() < before[0] + 5:
+    loans.append(sum(h["loan_w"] for h in site("/v1/status").get("halls", [])) / LIVE)
+    time.sleep(0.5)
+after = counters()
+_, entries, halls_entries, *cores = [(b - a) / (after[0] - before[0]) for a, b in zip(before, after, strict=True)]
+print(f"entries a second: the site {entries:.0f}, one hall {halls_entries:.0f}; the busiest of the site's roots takes {max(cores):.2f} cores")
+
+began = time.time()
+saved = site("/v1/cap", {"cap_w": CAP - LIVE * 1000})
+enforced = site(f"/v1/revisions/{saved.get('revision')}?wait_ms=5000").get("enforced")
+print(f"after {time.time() - began:.2f} s a lowering is enforced: {enforced}; the least mean loan was {min(loans):.0f} W of 3000")
+sys.exit(0 if enforced and min(loans) > 2700 and elections() == elected else 1)
