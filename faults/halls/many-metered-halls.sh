@@ -12,11 +12,11 @@ on "${cores[@]:0:own}"; site $((HALLS * 7500 + LIVE * 2500))W; on "${cores[@]:ow
 
 # Each hall has four nodes that want 3kW, a base of 6kW, and its disks in memory.
 start_hall() {
-	local name=h$1 net=127.$((101 + $1 / 200)).$(($1 % 200)) n
+	local name=h$1 net=127.$((101 + $1 / 200)).$(($1 % 200)) n memory
 	wl init "$D/$name" --nodes "${name}n[1-4]" --cap 12kW --feed 20kW --roots "$net.1,$net.2,$net.3" >/dev/null || unfit "init failed"
 	for n in 1 2 3; do
-		mkdir "$RUNTIME_DIRECTORY/$name-$n"
-		RUNTIME_DIRECTORY=$RUNTIME_DIRECTORY/$name-$n bg hall "$WL" root --create --cap 12kW --cluster "$D/$name" --id $n --data "$RUNTIME_DIRECTORY/$name-$n/data"
+		memory=$RUNTIME_DIRECTORY/$name-$n; mkdir "$memory"
+		RUNTIME_DIRECTORY=$memory bg hall "$WL" root --create --cap 12kW --cluster "$D/$name" --id $n --data "$memory/data"
 	done
 	bg hall "$WL" manager --cluster "$D/$name" --id 1 --listen "$net.4:0"
 	bg hall "$WL" node --cluster "$D/$name" --name "${name}n[1-4]" --listen "$net.5:0" --demand 3kW

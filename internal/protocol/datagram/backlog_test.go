@@ -69,9 +69,8 @@ func TestAnnouncementsWaitUnopenedForASwampedRootAndARepeatTakesTheOlderOnesPlac
 	if l.deliverArrivals(0); l.turn(false) || len(*got) != 0 {
 		t.Fatalf("the loop does not rest, or has delivered some: %v", *got)
 	}
-	for relieve(); l.turn(false); {
-	}
-	if len(*got) != 2 {
+	relieve()
+	if l.turn(false); len(*got) != 2 {
 		t.Errorf("%d announcements arrived", len(*got))
 	}
 }

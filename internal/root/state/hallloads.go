@@ -45,7 +45,10 @@ func (sc *Schedule) Counted() iter.Seq[*Load] {
 		meterSeesHalls := sc.MeterSeesHalls()
 		for i := range sc.Loads {
 			l := &sc.Loads[i]
-			if _, isSum := l.Hall(); !(isSum && meterSeesHalls) && !yield(l) {
+			if _, isSum := l.Hall(); isSum && meterSeesHalls {
+				continue
+			}
+			if !yield(l) {
 				return
 			}
 		}
