@@ -17,6 +17,9 @@ import (
 // as ten messages, so more saves CPU. It also delays each of the four hops of a handover between enclaves.
 const TurnGap = 2 * time.Millisecond
 
+// breathGap is how late a heartbeat may be while messages are read. Less takes time from the reading, and more looks like a failure.
+const breathGap = 80 * time.Millisecond
+
 // Config describes one run of a manager.
 type Config struct {
 	Session wire.Session
@@ -50,6 +53,7 @@ type Manager struct {
 	backlog  backlog
 	metering
 
+	stepped  clock.Time // when the last turn ended its reading
 	caughtUp clock.Time // when a turn last found no work left over
 	shared   clock.Time // when passes were last made
 	looks    int        // by those passes
@@ -129,7 +133,21 @@ func (m *Manager) StepBehind(now clock.Time) clock.Time {
 	return m.turn(now)
 }
 
+// Breathe is called after each message. If the reading has become long, it does what StepBehind does, and reports that there is something to send.
+// So only a manager that makes no progress falls silent. On a tenth of a core, emptying the socket can take over a second.
+func (m *Manager) Breathe(now clock.Time) bool {
+	if now.Sub(m.nextHello) < breathGap || !m.root.IsValid() {
+		return false
+	}
+	stepped := m.stepped
+	m.lateness.beat(now.Sub(stepped))
+	m.StepBehind(now)
+	m.stepped = stepped
+	return true
+}
+
 func (m *Manager) turn(now clock.Time) clock.Time {
+	m.stepped = now
 	for _, e := range m.enclaves {
 		e.ringAlarms(now) // first, so that the passes know what time has changed
 	}

@@ -89,6 +89,9 @@ func (l *loop) Send(to netip.AddrPort, m wire.Message) {
 
 func (l *loop) Receive(now clock.Time, from netip.AddrPort, m wire.Message) {
 	l.manager.Receive(now, from, m)
+	if l.manager.Breathe(now) {
+		l.Flush()
+	}
 }
 
 func (l *loop) Step(now clock.Time) clock.Time {

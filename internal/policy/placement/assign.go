@@ -1,7 +1,7 @@
 // Package placement decides which manager serves which enclave. It is policy alone: it returns assignments, which
 // the leader commits under new fences. A wrong one costs time, and cannot break the cap.
 //
-// Start with Placer.Assign. It acts on what managers.go, knocks.go, health.go, unserved.go, survey.go and rescue.go find.
+// Start with Placer.Assign. It acts on what managers.go, knocks.go, health.go, strain.go, unserved.go, survey.go and rescue.go find.
 package placement
 
 import (
@@ -21,9 +21,6 @@ const (
 	// reliefGap spaces the surveys that seek to relieve a slow or a busy manager. A shorter one would even
 	// the load sooner, with more takeovers at once.
 	reliefGap = 100 * time.Millisecond
-	// strainedTakeover is how long a takeover may keep a manager busy while all are short of CPU. Its call ends
-	// a node's renewals, so several moves at once can cost the leases that one after another would keep.
-	strainedTakeover = 1500 * time.Millisecond
 	// recheckGap spaces a manager's tries of the nodes that it has missed. It gets no enclave until one succeeds.
 	recheckGap = time.Second
 	// maxRivals is how many managers one survey compares with an enclave's own. Each adds pings, and a chance to find a better one.
@@ -75,7 +72,8 @@ func (p *Placer) Assign(now clock.Time) (assignments []Assignment) {
 			from.carry(-e.weight())
 		}
 		to.carry(e.weight())
-		p.Managers.occupy(to)
+		e.takeoverEnds = p.Managers.Time.Add(strainedTakeover)
+		to.process.takeovers, to.process.busyUntil = to.process.takeovers+1, e.takeoverEnds
 		e.tenure.successor = to
 		assignments = append(assignments, Assignment{Enclave: e.status.Name, Manager: to.Session})
 	}
@@ -90,7 +88,7 @@ func (p *Placer) Assign(now clock.Time) (assignments []Assignment) {
 func (p *Placer) review(now clock.Time, e *Enclave, from *manager) *manager {
 	ms, t := &p.Managers, &e.tenure
 	if ms.lacksManager(e, from) {
-		if others := ms.candidates(from); len(others) > 0 {
+		if others := ms.candidates(from); len(others) > 0 && !p.hasHandsFull(others[0]) {
 			p.alertUntil = ms.Time.Add(alertFor)
 			return others[0]
 		}
@@ -153,7 +151,7 @@ func (p *Placer) followSurvey(now clock.Time, e *Enclave, from *manager) *manage
 	}
 	e.tenure.survey = nil
 	s.discountLosses()
-	s.noteUnreached(e.status.Name)
+	s.noteUnreached(&p.Managers, e.status.Name)
 	if s.entrants[0].manager != from {
 		return nil
 	}
@@ -185,6 +183,9 @@ func (p *Placer) winner(now clock.Time, e *Enclave, s *survey) (best *manager) {
 			continue
 		}
 		gain, loss := s.weigh(rival.proved&^from.reached), s.weigh(from.reached&^rival.reached)
+		if p.Managers.strainedLikeAll(from.manager) { // it is late rather than deaf
+			gain = 0
+		}
 		better := gain > 2*loss || loss == 0 && p.relieves(now, e, from.manager, m)
 		if better && gain-loss > bestGain {
 			best, bestGain = m, gain-loss
@@ -210,6 +211,9 @@ func (p *Placer) surveyForRelief(now clock.Time) {
 		return
 	}
 	p.relieved = ms.Time
+	if ms.allStrained && slices.ContainsFunc(p.Enclaves, func(e *Enclave) bool { return e.tenure.survey != nil }) {
+		return
+	}
 	sound := slices.DeleteFunc(ms.candidates(nil), func(m *manager) bool { return !ms.pastProbation(m) })
 	if len(sound) == 0 {
 		return

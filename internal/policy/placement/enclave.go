@@ -53,6 +53,7 @@ type Enclave struct {
 	status        Status   // as of the last review
 	manager       *manager // as of the last review; nil if the leader has not heard it
 	surveyBackoff surveyBackoff
+	takeoverEnds  clock.Time // at the latest, on the managers' clock; 0 if this leader has not assigned it
 	tenure        tenure
 }
 

@@ -90,6 +90,8 @@ type Silences struct {
 	unheard time.Duration // one that the root has not heard lately
 	heard   map[uint32]time.Duration
 	seen    map[wire.Session]sighting
+
+	strained bool // as Managers.allStrained
 }
 
 func (s Silences) of(manager uint32) time.Duration {
@@ -103,11 +105,16 @@ func (s Silences) of(manager uint32) time.Duration {
 func (f *Favour) Silences(now clock.Time) Silences {
 	s := Silences{heard: map[uint32]time.Duration{}, seen: maps.Clone(f.seen)}
 	var unled []time.Duration
+	strained := 0
 	for id, v := range f.votes {
 		if age := now.Sub(v.at); age <= maxSuspicion {
 			s.heard[id], unled = age, append(unled, v.at.Sub(v.unled))
+			if v.pace > 0 {
+				strained++
+			}
 		}
 	}
+	s.strained = strainIsCommon(strained, len(s.heard))
 	if slices.Sort(unled); len(unled) > 0 {
 		s.unheard = unled[len(unled)/2]
 	}

@@ -19,8 +19,6 @@ const (
 	// A manager gets enclaves that others serve only once it has been well for its probation, which
 	// each relapse doubles. So one that flaps soon gets none, and one that restarts gets its share quickly.
 	minProbation, maxProbation = time.Second, 32 * time.Second
-	// strainMemory is how long a manager counts as short of CPU after it has set a pace.
-	strainMemory = 5 * time.Second
 )
 
 // health is how well a manager is doing.
@@ -67,29 +65,6 @@ func bestThird(figures []time.Duration) time.Duration {
 	}
 	slices.Sort(figures)
 	return figures[(len(figures)-1)/3]
-}
-
-// judgeStrain finds out whether all managers are short of CPU, or over a quarter of them and at least three. Which
-// of them lags then changes from second to second, and a takeover is only more work, which may outlast the leases.
-func (ms *Managers) judgeStrain() {
-	var up, strained, loops int
-	for _, p := range ms.processes {
-		if len(p.loopsUp) == 0 {
-			continue
-		}
-		up, loops = up+1, loops+len(p.loopsUp)
-		if slices.ContainsFunc(p.loopsUp, ms.strained) {
-			strained++
-		}
-	}
-	ms.allStrained = strained > max(up/4, 2) || strained == up && loops > 1
-}
-
-func (ms *Managers) strained(m *manager) bool { return ms.Time < m.strainedUntil }
-
-// strainedLikeAll reports whether that is reason enough for a manager to miss nodes. A survey's pings could then take a quarter of its time.
-func (ms *Managers) strainedLikeAll(m *manager) bool {
-	return ms.allStrained && ms.strained(m)
 }
 
 // judge brings a manager's health up to date.
@@ -144,24 +119,4 @@ func (ms *Managers) candidates(from *manager) (others []*manager) {
 		return cmp.Or(ms.risk(a)-ms.risk(b), byIndependence(from, a, b), ms.byTakeovers(a, b), byLoad(a, b))
 	})
 	return others
-}
-
-// byTakeovers puts first the manager that is soonest done with those that it has been given, while all are short of CPU.
-// The idlest would otherwise get all of a dead manager's enclaves, and rescue them one after another on its share of a core.
-func (ms *Managers) byTakeovers(a, b *manager) int {
-	if !ms.allStrained {
-		return 0
-	}
-	return cmp.Compare(ms.freeAt(a), ms.freeAt(b))
-}
-
-func (ms *Managers) freeAt(m *manager) clock.Time { return max(m.process.busyUntil, ms.Time) }
-
-// occupy notes that a manager has been given an enclave. Takeovers add up only while all are short of CPU.
-func (ms *Managers) occupy(m *manager) {
-	begins := ms.Time
-	if ms.allStrained {
-		begins = ms.freeAt(m)
-	}
-	m.process.busyUntil = begins.Add(strainedTakeover)
 }

@@ -16,14 +16,20 @@ import (
 // process is what a manager's loops share.
 type process struct {
 	load      int        // nodes
-	loopsUp   []*manager // as of the last refresh
-	busyUntil clock.Time // with its takeovers, if all are short of CPU
+	takeovers int        // that are under way
+	busyUntil clock.Time // with its last takeover, if all are short of CPU
+
+	// These are as of the last refresh.
+	loopsUp  []*manager
+	heard    clock.Time // the last of its loops
+	strained bool       // any of them
 }
 
-// groupLoops lists the processes, and the loops of each that are up.
+// groupLoops lists the processes, and sums up the loops of each.
 func (ms *Managers) groupLoops() {
 	for _, m := range ms.list {
-		m.process.loopsUp = m.process.loopsUp[:0]
+		p := m.process
+		p.loopsUp, p.strained = p.loopsUp[:0], false
 	}
 	ms.processes = ms.processes[:0]
 	for _, m := range ms.list {
@@ -31,6 +37,7 @@ func (ms *Managers) groupLoops() {
 		if !slices.Contains(ms.processes, p) {
 			ms.processes = append(ms.processes, p)
 		}
+		p.heard, p.strained = max(p.heard, m.heard), p.strained || ms.strained(m)
 		if m.up {
 			p.loopsUp = append(p.loopsUp, m)
 		}

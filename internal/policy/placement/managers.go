@@ -193,6 +193,7 @@ func (ms *Managers) refresh(now clock.Time, enclaves []*Enclave) {
 	ms.slowestPace = 0
 	for _, m := range ms.list {
 		m.load, m.process.load, m.unserved, m.overdue, ms.slowestPace = 0, 0, 0, 0, max(ms.slowestPace, m.hello.Pace)
+		m.process.takeovers = 0
 		if m.up && ms.hasFallenSilent(m) {
 			m.up, m.suspected = false, true
 		}
@@ -210,6 +211,9 @@ func (ms *Managers) refresh(now clock.Time, enclaves []*Enclave) {
 		}
 		if m := cmp.Or(t.successor, e.manager); m != nil {
 			m.carry(e.weight())
+			if ms.isTakingOver(e) {
+				m.process.takeovers++
+			}
 			m.unserved += e.unserved()
 			m.overdue = max(m.overdue, ms.Since(t.reported)-reportGrace)
 			t.lag = m.lag

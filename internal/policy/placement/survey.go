@@ -151,6 +151,9 @@ func (s *survey) ask(now clock.Time, out wire.Outbox) {
 	if s.rounds < proofAnswers {
 		spread = s.ownLag()
 	}
+	for _, m := range s.entrants { // one that is short of CPU would find all rounds waiting, and spend its next turn on them
+		spread = max(spread, m.hello.Pace)
+	}
 	if now.Sub(s.asked) < spread/proofAnswers {
 		return
 	}
@@ -241,7 +244,7 @@ func (s *survey) discountLosses() {
 }
 
 // noteUnreached records, for each entrant, the nodes that only others reached.
-func (s *survey) noteUnreached(enclave string) {
+func (s *survey) noteUnreached(ms *Managers, enclave string) {
 	var reached, proved uint64
 	for _, m := range s.entrants {
 		reached, proved = reached|m.reached, proved|m.proved
@@ -250,7 +253,7 @@ func (s *survey) noteUnreached(enclave string) {
 		missed := s.nodes(proved &^ m.reached)
 		retried := m.unreached != nil && m.unreached.enclave == enclave
 		switch {
-		case len(missed) > 0 && !m.slow: // a slow manager may only have been late
+		case len(missed) > 0 && !m.slow && !ms.strainedLikeAll(m.manager): // such a manager may only have been late
 			m.unreached = &unreached{enclave, missed[:min(len(missed), sampleSize)], s.answered, s.measuresLoss}
 		case retried && m.reached == reached:
 			m.unreached = nil
