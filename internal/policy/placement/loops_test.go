@@ -65,3 +65,20 @@ func TestAStarvedProcessIsSlowHoweverManyLoopsItHas(t *testing.T) {
 		t.Errorf("operators see %+v", all)
 	}
 }
+
+func TestOnBusyCoresALoopIsGivenLongerWhileItsSiblingsAreHeard(t *testing.T) {
+	ms, stops := twoProcesses(0, 0, 0, 0), clock.Time(2*time.Second)
+	now := clock.Time(time.Second)
+	for ; ms.list[0].up; now = now.Add(40 * time.Millisecond) {
+		for i, m := range ms.list {
+			if h := m.hello; i > 0 || now <= stops {
+				h.Stamp, h.Pace = now, lease.NodeRenewal
+				ms.Hear(now, netip.AddrPort{}, &h, lease.Fence{})
+			}
+		}
+		ms.refresh(now, nil)
+	}
+	if waited := now.Sub(stops); waited < maxSuspicion || waited > maxSuspicion+minSuspicion {
+		t.Errorf("it was given %v", waited)
+	}
+}

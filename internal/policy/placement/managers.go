@@ -149,6 +149,9 @@ func (ms *Managers) hasFallenSilent(m *manager) bool {
 	if ms.knocks.hasEnded(m.Session) && ms.Since(m.heard) > knockAfter {
 		return true
 	}
+	if ms.allStrained && !ms.silent(m.process.heard) && ms.Since(m.heard) <= maxSuspicion { // its siblings show that it only waits for a core
+		return false
+	}
 	withinItsTurns := ms.strained(m) && ms.Since(m.heard) <= max(min(gapsToSuspect*m.gap, gappySuspicion), suspicionUnder(m.hello.Pace))
 	return ms.silent(m.heard) && !withinItsTurns
 }

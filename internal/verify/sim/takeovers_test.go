@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -93,4 +94,49 @@ func TestADeposedManagerRenewsUntilItsSuccessorCalls(t *testing.T) {
 	s.replacing(s.node(1), old)
 	s.keepLeases(4 * time.Second)
 	s.finish()
+}
+
+// Three of five managers are late at once, and the successors are slow to get their rosters.
+func TestOnBusyCoresLateManagersDoNotLoseAllTheirEnclavesToTheRest(t *testing.T) {
+	s := busyScript(t)
+	var before []*process
+	for _, n := range s.world.nodes[:16] {
+		before = append(before, s.managerFor(n))
+	}
+	s.lasting(time.Second, s.hold(traffic(nil, nil, wire.KindRoster)))
+	for _, m := range s.managers[:3] {
+		s.lasting(900*time.Millisecond, m.pause())
+	}
+	s.keepLeases(time.Second)
+	moved := 0
+	for i, n := range s.world.nodes[:16] {
+		if s.managerFor(n) != before[i] {
+			moved++
+		}
+	}
+	if moved == 0 || moved > 4 {
+		t.Errorf("%d enclaves went to the other two", moved)
+	}
+	s.keepLeases(3 * time.Second)
+}
+
+// An idle manager brings on surveys, whose answers wait in the others' sockets.
+func TestOnBusyCoresASurveyIsCheapAndCallsNoLateManagerDeaf(t *testing.T) {
+	s := busyScript(t)
+	idle, rounds := s.managerFor(s.node(1)), 0
+	s.lasting(time.Second, idle.down())
+	s.rule(&rule{delay: 2 * time.Second, match: func(_, to *process, m wire.Message) bool {
+		if _, isSurvey := m.(*wire.Survey); isSurvey && to != idle {
+			rounds++
+		}
+		pong, isPong := m.(*wire.Pong)
+		return isPong && pong.Survey != 0 && to != idle
+	}})
+	accused := func(m *process) bool { return m != idle && len(s.viewOf(m).Unreached) > 0 }
+	if s.await(5*time.Second, func() bool { return slices.ContainsFunc(processesOf(s.managers), accused) }) {
+		t.Errorf("the leader sees %+v", s.leader().root.View(s.leader().now()).Managers)
+	}
+	if rounds == 0 || rounds > 120 {
+		t.Errorf("the busy managers were asked for %d rounds of pings in 4 s", rounds)
+	}
 }
