@@ -41,6 +41,6 @@ func (c *managerCommand) Run(ctx context.Context) error {
 	}
 	config.NoteKey(directory, "", m.Secret[:], 0)
 	m.Memory = directory.Guide(config.Memory("", m.Secret, 0, m.Log))
-	priority.Raise(priority.Manager)
+	m.Hurry = priority.ForManager()
 	return adviseOnPort(managerd.Run(ctx, m))
 }

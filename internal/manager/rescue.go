@@ -74,3 +74,11 @@ func (m *Manager) givesWay(now clock.Time) bool {
 	electing := unanswered > unled+m.lateness.turn
 	return strained && (m.rescuing() || now < m.lateness.renewals.until || (electing || m.welcome.Alert) && unanswered < lease.NodeTerm)
 }
+
+// LeasesAtRisk reports whether leases wait for this manager's CPU: in a takeover, while reports are left unread, or while many renewals are late.
+func (m *Manager) LeasesAtRisk(now clock.Time) bool {
+	takesOver := func(e *enclave) bool {
+		return e.rescuing || e.grants.Roster() == 0 && now.Sub(e.began) < lease.NodeTerm
+	}
+	return m.lateness.unread > longestQueue || now < m.lateness.renewals.until || slices.ContainsFunc(m.enclaves, takesOver)
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"time"
 
 	"wattlease/internal/base/cache"
@@ -24,6 +25,7 @@ type loop struct {
 
 	ctx      context.Context // of its run
 	stop     func()          // ends a run that outlasts ctx to retire; nil for any other
+	atRisk   bool            // as the manager last said; it is written under the process's lock
 	nextLook clock.Time
 	status   status // at the last look
 	reported status // the same, under the process's lock
@@ -91,6 +93,7 @@ func (l *loop) Receive(now clock.Time, from netip.AddrPort, m wire.Message) {
 	l.manager.Receive(now, from, m)
 	if l.manager.Breathe(now) {
 		l.Flush()
+		l.followRisk(now)
 	}
 }
 
@@ -105,10 +108,23 @@ func (l *loop) Step(now clock.Time) clock.Time {
 		step = l.manager.StepBehind
 	}
 	next := step(now)
+	l.followRisk(now)
 	if now >= l.nextLook { // the manager's heartbeat is frequent enough to need no timer for this
 		l.look(now)
 	}
 	return next
+}
+
+// followRisk has the process hurry while any of its loops has leases at risk.
+func (l *loop) followRisk(now clock.Time) {
+	p, atRisk := l.process, l.manager.LeasesAtRisk(now)
+	if atRisk == l.atRisk || p.config.Hurry == nil {
+		return
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	l.atRisk = atRisk
+	p.config.Hurry(slices.ContainsFunc(p.loops, func(each *loop) bool { return each.atRisk }))
 }
 
 func (l *loop) look(now clock.Time) {

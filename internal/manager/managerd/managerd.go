@@ -49,6 +49,8 @@ type Config struct {
 	Cores    int           // that it may use; 0 for one
 	UseCores func(int) int // runtime.GOMAXPROCS, in a process that is only a manager. Idle threads would add wake-ups
 
+	Hurry func(bool) // if set, it is told when leases wait for the CPU, and when they no longer do; see priority.ForManager
+
 	// Only the lab and tests set these.
 	Lookup  datagram.Lookup
 	Clock   clock.Clock
