@@ -21,3 +21,23 @@ func TestAManagerIsHeardThroughoutALongRead(t *testing.T) {
 		t.Error("it takes its turns for short, and would share watts at full cost")
 	}
 }
+
+func TestLeasesAreAtRiskInATakeoverAndWhileReportsWait(t *testing.T) {
+	if d := newInheritingDesk(0); !d.LeasesAtRisk(d.now) {
+		t.Error("not while it waits for a roster")
+	}
+	if d := newDesk(); !d.LeasesAtRisk(d.now) {
+		t.Error("not while a node waits for its first grant")
+	}
+	d := newServingDesk(0)
+	if d.LeasesAtRisk(d.now) {
+		t.Error("also while all is well")
+	}
+	d.now = d.now.Add(2 * longestQueue)
+	if d.StepBehind(d.now); !d.LeasesAtRisk(d.now) {
+		t.Error("not while messages are left unread")
+	}
+	if d.step(); d.LeasesAtRisk(d.now) {
+		t.Error("also once it has caught up")
+	}
+}
