@@ -30,7 +30,7 @@ func TestLeasesAreAtRiskInATakeoverAndWhileReportsWait(t *testing.T) {
 		t.Error("not while a node waits for its first grant")
 	}
 	d := newServingDesk(0)
-	if d.LeasesAtRisk(d.now) {
+	if d.wait(sweep); d.LeasesAtRisk(d.now) {
 		t.Error("also while all is well")
 	}
 	d.now = d.now.Add(2 * longestQueue)

@@ -62,3 +62,24 @@ func TestEveryThreadMovesOnceByTheAmountUnlessThatIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestAManagerHurriesAndThenReturnsToItsOwnPriority(t *testing.T) {
+	threads, before := parkThreads(t, 2), niceness(t, 0)
+	defer set(before)
+	hurry := ForManager()
+	for _, c := range []struct {
+		on       bool
+		lessNice int
+	}{{true, Root}, {true, Root}, {false, Manager}} {
+		want := max(before-c.lessNice, leastNice)
+		if !mayBecome(want) {
+			want = niceness(t, threads[0])
+		}
+		hurry(c.on)
+		for _, thread := range threads {
+			if got := niceness(t, thread); got != want {
+				t.Errorf("hurrying: %t, a thread has %d, want %d", c.on, got, want)
+			}
+		}
+	}
+}
