@@ -93,12 +93,15 @@ func (s *State) isAwaited(l *NamedLimit) bool {
 }
 
 // isPromised reports whether a later limit was called enforced because it has room for all holds.
-// One that recurs may instead have been met at its first start, and then keeps only the room that holds have already.
+// One that recurs may instead have been met at its first start, and then counts as promised while it has that room.
 func (s *State) isPromised(l *NamedLimit) bool {
+	if slices.ContainsFunc(s.Pending, func(p Pending) bool { return p.Coming && p.Limit == l.Name && p.ForLoad }) {
+		return true
+	}
 	if first, _ := l.Next(l.From); first.From > s.Schedule.Window.From && !s.isAwaited(l) {
 		return true
 	}
-	return s.keptAboveFloors(s.Circuit(l.Circuit)) > 0 && !s.mayBeBroken(l)
+	return !s.mayBeBroken(l)
 }
 
 func (s *State) budgetOf(c *Circuit) budget {
@@ -178,7 +181,9 @@ func (s *State) awaitLaterLimits(before *Schedule) {
 		rose := s.Schedule.worstLoadsOn(l.Circuit) - before.worstLoadsOn(l.Circuit)
 		eased := *l
 		if eased.Watts += rose; rose > 0 && !s.isAwaited(l) && s.mayBeBroken(l) && !s.mayBeBroken(&eased) {
-			s.Pending = append(s.Pending, s.waitForLimit(*l))
+			p := s.waitForLimit(*l)
+			p.ForLoad = true
+			s.Pending = append(s.Pending, p)
 		}
 	}
 }

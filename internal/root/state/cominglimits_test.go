@@ -3,7 +3,9 @@ package state
 import (
 	"slices"
 	"testing"
+	"time"
 
+	"wattlease/internal/base/calendar"
 	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
 )
@@ -128,4 +130,22 @@ func TestALoadThatTakesTheRoomOfALaterLimitWaitsUntilThatIsMet(t *testing.T) {
 	}
 	a.reclaimAll()
 	a.wantOutcome(tooMuch, enforced)
+}
+
+func TestTheFirstHoldTakesNoRoomOfADailyLimitThatHasBeenInEffect(t *testing.T) {
+	a := newAsked(t)
+	a.hear(machine("n001", 7, 1, 100))
+	daily := &Times{From: calendar.First, Daily: &calendar.Hours{Start: 600, End: 660}, Zone: "UTC", Offsets: calendar.OffsetsOf(time.UTC)}
+	a.wantOutcome(a.ask(Request{Kind: AddLimit, Name: "peak", Watts: a.LowestCap() + 100, Now: secondsIn(0), Times: daily}, ""), enforced)
+	a.tell(Update{Now: secondsIn(24 * 3600)})
+	a.wantRefusal(Request{Kind: SetHardware, Nodes: "n001", Hold: datasheet.HoldSpec{WhenCutOff: "keep"}, Now: secondsIn(24 * 3600)}, UnderFloors, "limit peak")
+}
+
+func TestALoadThatWaitsFreesNoRoomOfALaterLimit(t *testing.T) {
+	a := withKeptWatts(t)
+	a.ask(Request{Kind: SetCap, Watts: a.LowestCap() + 500}, "")
+	a.wantOutcome(a.ask(limitFor("dr", a.LowestCap()+250, 100, 200), ""), enforced)
+	a.wantOutcome(a.ask(Request{Kind: SetLoad, Name: "cooling", Watts: 51, Now: secondsIn(1)}, ""), underWay)
+	a = a.restored()
+	a.wantRefusal(Request{Kind: SetHardware, Nodes: "n002", Hold: datasheet.HoldSpec{WhenCutOff: "keep"}}, UnderFloors, "limit dr")
 }

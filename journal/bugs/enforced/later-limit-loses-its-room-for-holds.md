@@ -8,10 +8,13 @@ And whether the limit had been promised was inferred from its having room now. T
 **Fix.** A limit is promised if its first start is to come, and no change waits for it. A request is refused if it adds to what such a limit's nodes can keep, beyond the limit. An import is checked in the same way.
 A load is never refused, since it draws its watts either way. If it takes the room, its own change waits until the limit is applied and met, as the limit's would have done in the other order.
 
+An independent test of this fix, by a model, found two holes, which are closed too. A daily limit that had been in effect took a first hold (`daily-limit-loses-its-room-for-holds`): it now counts as promised whenever it has the room.
+And a load's wait passed for the limit's own, which freed the room (`passing-load-frees-a-later-limits-room`): it is now marked as a load's.
+
 **Rejected.** Taking back the limit's "enforced" would cover every cause at once, but no outcome may change.
 
 **Cost.** `load set` can time out for such a load, although that is saved and counted.
 
-**Tests.** `TestNoChangeOfHoldsTakesTheRoomOfALaterLimitThatIsEnforced`, `TestNoImportPutsHoldsUnderALaterLimitThatIsEnforced` and `TestALoadThatTakesTheRoomOfALaterLimitWaitsUntilThatIsMet`.
+**Tests.** `TestNoChangeOfHoldsTakesTheRoomOfALaterLimitThatIsEnforced`, `TestNoImportPutsHoldsUnderALaterLimitThatIsEnforced`, `TestALoadThatTakesTheRoomOfALaterLimitWaitsUntilThatIsMet`, `TestTheFirstHoldTakesNoRoomOfADailyLimitThatHasBeenInEffect` and `TestALoadThatWaitsFreesNoRoomOfALaterLimit`.
 
 **Still open.** Hung nodes can pass the limit beside such a load, as they can pass the cap (`load-passes-an-enforced-later-limit`). Only the first load to take the room waits. A hall's loads and holds, which reach its site in reports, start no wait there.
