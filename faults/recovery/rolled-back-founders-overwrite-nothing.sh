@@ -14,4 +14,5 @@ bg manager "$WL" manager --id 1 --listen "$NET.10:0"; agent "$NODES"; sleep 2; m
 look() { for _ in $(seq "$1"); do sleep 1; s=$(sum); ((s > most)) && most=$s; done; try root list; try cap; echo "the settings are $s W"; }
 look 8; for n in 3 4 5; do new $n; done; look 20
 [ -n "$CONTROL" ] || stop root3; for n in 1 2; do stop root$n; done; rm -r "$D"/data-[12]; root 1; root 2; look 10
+try confirm --yes; look 10 # all roots have rebooted, and no cache vouches for them
 ((most <= 150000 && s > 140000)) && wl cap --json | jq -e '.cap_w == 150000' || exit 1
