@@ -48,9 +48,12 @@ func (b *Book) MayCut(r *Run, date int64) bool {
 	if !b.Format7 {
 		return b.mayCutInFormat6(r, date)
 	}
+	if !b.Spans(r, date) {
+		return false
+	}
 	at, next := b.timeIn(r, date), b.Find(Key{r.ID, date})
 	spans := func(s Slice) bool { return s.Millis > 0 && s.From < at && s.Until > at+latestCut }
-	return b.Spans(r, date) && (r.Ended != 0 || !r.InDoubt()) && b.Converted <= at && !slices.ContainsFunc(r.Slices, spans) &&
+	return (r.Ended != 0 || !r.InDoubt()) && b.Converted <= at && !slices.ContainsFunc(r.Slices, spans) &&
 		(next == nil || next.Length() == 0 && !next.EndGuessed)
 }
 

@@ -76,7 +76,7 @@ type Dater struct {
 	Cluster Cluster
 	At      int64 // the entry's date
 
-	Corrections []func() // are for the book, once it has followed the entry's jobs
+	Corrections []func() // are for the book, once it has followed the entry's jobs. From format 7 on they do not use the Cluster, so a Desk can make them
 }
 
 // KnownRun is a run that the book still has, and that can therefore be corrected.
@@ -108,6 +108,15 @@ func RunsOf(book *billing.Book, id string) (runs []KnownRun) {
 func (d *Dater) knownSince() int64 { return d.Book.DateOf(d.Book.KnownSince) }
 
 func (d *Dater) correct(change func()) { d.Corrections = append(d.Corrections, change) }
+
+// forCorrection asks the Cluster something for a correction: at once from format 7 on, and otherwise when that is made.
+func forCorrection[T any](d *Dater, ask func() T) func() T {
+	if !d.Format7 {
+		return ask
+	}
+	answer := ask()
+	return func() T { return answer }
+}
 
 // correctRun has a run changed at the end of the entry, if the book has it then.
 func (d *Dater) correctRun(id string, started int64, change func(*billing.Run)) {

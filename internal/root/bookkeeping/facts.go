@@ -4,7 +4,8 @@
 // book, at a Desk beside the loop that hands out leases. The same facts give the same book, however far behind the desk is.
 //
 // A scheduler's dates are the exception, if they bear on a job that runs: they may end it or move its start. A Dater
-// applies those within the entry, which first waits for the desk. Start with facts.go, and for dates with timeline.go.
+// reads those within the entry, which first waits for the desk, and leaves its corrections of the book to that.
+// Start with facts.go, and for dates with timeline.go.
 //
 // All dates here are Unix milliseconds.
 package bookkeeping

@@ -3,6 +3,7 @@ package bookkeeping
 import (
 	"cmp"
 	"slices"
+	"sync"
 
 	"wattlease/internal/base/hostlist"
 	"wattlease/internal/base/ranges"
@@ -23,9 +24,14 @@ func (t *timeline) addRun(run stretch) {
 			stays = []billing.Stay{last}
 		}
 	}
+	line := cmp.Or(run.line, &Line{})
+	var named func() namedNodes
+	if len(stays) == 0 {
+		named = t.nodesIn(line.Nodes)
+	}
 	t.correct(func() {
 		if len(stays) == 0 {
-			p = t.placementOf(run.line)
+			p = t.placementOf(line, named())
 		} else {
 			p.Nodes, p.Priority, stays = stays[0].Nodes, stays[0].Priority, stays[1:]
 		}
@@ -42,9 +48,9 @@ func (t *timeline) addRun(run stretch) {
 	})
 }
 
-// placementOf takes no line, or one that names no nodes, for the job's newest run.
-func (t *timeline) placementOf(line *Line) billing.Placement {
-	if line = cmp.Or(line, &Line{}); line.Nodes == "" {
+// placementOf takes a line that names no nodes for the job's newest run.
+func (t *timeline) placementOf(line *Line, named namedNodes) billing.Placement {
+	if line.Nodes == "" {
 		if runs := t.Book.RunsOf(t.line.Name); len(runs) > 0 {
 			p := runs[len(runs)-1].Placement()
 			p.Tag, p.Order = 0, 0
@@ -52,7 +58,24 @@ func (t *timeline) placementOf(line *Line) billing.Placement {
 		}
 	}
 	label := billing.Label{Key: billing.Key{ID: t.line.Name}, Title: line.Title, Owner: line.Owner, Priority: line.Priority}
-	return billing.Placement{Label: label, Nodes: t.numbersOf(line.Nodes), Hostlist: func() string { return t.registeredIn(line.Nodes) }}
+	return billing.Placement{Label: label, Nodes: named.numbers, Hostlist: func() string { return named.hostlist }}
+}
+
+// namedNodes are the registered nodes of a hostlist.
+type namedNodes struct {
+	numbers  ranges.Set
+	hostlist string
+}
+
+// nodesIn reads a hostlist for a correction. It does so once, however many runs have it.
+func (t *timeline) nodesIn(list string) func() namedNodes {
+	if t.named == nil {
+		t.named = map[string]func() namedNodes{}
+	}
+	if t.named[list] == nil {
+		t.named[list] = forCorrection(t.Dater, sync.OnceValue(func() namedNodes { return namedNodes{t.numbersOf(list), t.registeredIn(list)} }))
+	}
+	return t.named[list]
 }
 
 // registeredIn takes other halls' nodes out of a hostlist. In a record they would pass for nodes that have been removed.
@@ -99,10 +122,14 @@ func (t *timeline) saveAllocations() {
 	if len(t.allocations) == 0 {
 		return
 	}
+	named := make([]func() namedNodes, len(t.allocations))
+	for i, a := range t.allocations {
+		named[i] = t.nodesIn(a.nodes)
+	}
 	t.correct(func() {
 		runs := t.Book.RunsOf(t.line.Name)
-		for _, a := range t.allocations {
-			t.Book.Resize(runs, a.From, a.Until, t.numbersOf(a.nodes), t.registeredIn(a.nodes))
+		for i, a := range t.allocations {
+			t.Book.Resize(runs, a.From, a.Until, named[i]().numbers, named[i]().hostlist)
 		}
 	})
 }

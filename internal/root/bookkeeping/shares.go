@@ -32,8 +32,9 @@ func StakesOf(shares []Share, numbersOf func(list string) ranges.Set) (stakes []
 func (d *Dater) dateShares(lines []Line, dates *Dates, period Interval) {
 	for i, dated := range dates.Runs {
 		if shares := dates.Shares[i]; len(shares) > 0 {
+			staked := forCorrection(d, func() []billing.Stake { return StakesOf(shares, d.Cluster.NumbersOf) })
 			d.correct(func() {
-				stakes := StakesOf(shares, d.Cluster.NumbersOf)
+				stakes := staked()
 				for _, run := range d.Book.RunsOf(lines[i].Name) {
 					d.Book.DateStakes(run, stakes, max(dated.Started, period.From), cmp.Or(dated.Ended, period.Until))
 				}
@@ -59,8 +60,9 @@ func (d *Dater) dateUnsure(lines []Line, dates *Dates, period Interval) {
 		if unsure == "" && !wasUnsure {
 			continue
 		}
+		named := forCorrection(d, func() ranges.Set { return d.Cluster.NumbersOf(unsure) })
 		d.correct(func() {
-			nodes := d.Cluster.NumbersOf(unsure)
+			nodes := named()
 			for _, run := range d.Book.RunsOf(lines[i].Name) {
 				d.Book.DateUnsure(run, nodes, max(dated.Started, period.From), cmp.Or(dated.Ended, period.Until))
 			}

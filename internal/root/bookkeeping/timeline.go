@@ -49,7 +49,8 @@ type timeline struct {
 
 	known       []KnownRun // those of booked
 	allocations []allocation
-	numbers     map[string]ranges.Set // by hostlist
+	numbers     map[string]ranges.Set        // by hostlist
+	named       map[string]func() namedNodes // likewise
 }
 
 // stretch is one run in a timeline. Its start tells it from the others.

@@ -26,7 +26,7 @@ func (s *State) keepBook(fault bookkeeping.Fault, c *Command) {
 		f.Created = int64(c.Genesis.Epoch) * 1000
 	}
 	clock := s.head.After(c.Clock, f.At)
-	waits := !s.head.opened || c.Genesis != nil || s.recoversNow() || f.Corrections != nil || s.monthEndsBy(clock)
+	waits := !s.head.opened || c.Genesis != nil || s.recoversNow() || f.Corrections != nil && !f.Format7 || s.monthEndsBy(clock)
 	if !waits && fault.Survives(func() { s.describeEntry(f, c.Request) }) {
 		s.head.Clock, s.head.inDoubt = clock, s.head.inDoubt && f.Listed == nil
 		s.WithBook(func(book *billing.Book) { fault.Take(book, f) })

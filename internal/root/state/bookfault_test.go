@@ -3,6 +3,9 @@ package state
 import (
 	"bytes"
 	"testing"
+	"testing/synctest"
+
+	"wattlease/internal/root/bookkeeping"
 )
 
 func TestABugInTheBookCostsAGapAndNoChange(t *testing.T) {
@@ -33,4 +36,18 @@ func TestABugInTheBookCostsAGapAndNoChange(t *testing.T) {
 	if ask(Request{Kind: EndJob, Name: "runs"}, 60); len(causes) != 1 || s.RunsOf("runs")[0].Ended != noon+60_000 {
 		t.Errorf("the next end gave %+v; the faults were %v", s.RunsOf("runs"), causes)
 	}
+}
+
+func TestAnEntryWithDatesDoesNotWaitForItsCorrections(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d, slow := newDated(t), make(chan struct{})
+		d.quick = true
+		d.KeepBookAt(bookkeeping.NewDesk())
+		d.facts.Corrections = []func(){func() { <-slow }}
+		runs := []DatedRun{{Started: atSecond(10), Ended: atSecond(40), Suspended: []Interval{between(atSecond(20), atSecond(25))}}}
+		d.do(50, Request{Kind: DateRuns, Jobs: []ListedJob{seven}, Notes: ListNotes{Dates: &Dates{Period: between(atSecond(5), atSecond(50)), Runs: runs}}})
+		d.do(51, Request{Kind: SetCap, Watts: d.Cap - 1})
+		close(slow)
+		d.want("10-20 25-40")
+	})
 }

@@ -37,7 +37,9 @@ func (r *Request) HasDates() bool {
 // date waits for the book, and leaves the corrections for the end of the entry.
 func (s *State) date(apply func(*bookkeeping.Dater)) {
 	d := bookkeeping.Dater{Rules: s.rules(), Book: s.Book(), Cluster: datedJobs{s}, At: s.jobChanges.At}
-	apply(&d)
+	if apply(&d); d.Format7 {
+		d.Cluster = nil // the corrections are made at the desk, which must not touch the state
+	}
 	s.facts.Corrections = append(s.facts.Corrections, d.Corrections...)
 }
 
