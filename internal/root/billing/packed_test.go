@@ -72,6 +72,7 @@ func (p *packed) second(perTick int) {
 			place := p.rng.IntN(len(p.jobs))
 			p.clock.Now++
 			p.end(p.jobs[place], 0, Noticed)
+			p.clock.Now++
 			p.start(place, p.listGap == 0)
 		}
 		p.clock.Now -= p.clock.Now % 100

@@ -89,18 +89,16 @@ func (c *Collector) mayHaveCounted(r *Run, p Period) bool {
 	return !r.Outranked || c.visited[r.Serial] > p.From || r.hasCounted(p)
 }
 
-// countedTimes yields the periods for which the run has sums that still stand.
+// countedTimes yields the periods for which the run has sums, present or former.
 func (r *Run) countedTimes(yield func(Period) bool) {
 	for i := range r.Slices {
 		if !yield(r.Slices[i].Period) {
 			return
 		}
 	}
-	for _, f := range r.Formers {
-		for _, kept := range f.Kept {
-			if !yield(kept.Period) {
-				return
-			}
+	for i := range r.Formers {
+		if !yield(r.Formers[i].Sum.Period) {
+			return
 		}
 	}
 }
