@@ -179,12 +179,12 @@ func (x index) lodgerOf(r *Run) *lodger {
 	return &(*all.listFor(r))[all.placeOf(r)]
 }
 
-// revivedOn returns the runs that a recovery has brought back on any of some nodes, unless all their time has stays.
-func (x index) revivedOn(nodes ranges.Set) (runs []*Run) {
+// revivedOn returns the runs that a recovery has brought back on any of some nodes, unless all their time has stays. It leaves out those that are not wanted.
+func (x index) revivedOn(nodes ranges.Set, wanted func(*Run) bool) (runs []*Run) {
 	for n, bits := range eachBlock(nodes) {
 		if b := x[n]; b != nil {
 			for _, t := range b.revived {
-				if t.nodes&bits != 0 {
+				if t.nodes&bits != 0 && wanted(t.run) {
 					runs = append(runs, t.run)
 				}
 			}

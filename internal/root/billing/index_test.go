@@ -62,7 +62,7 @@ func TestAQuestionLooksOnlyAtTheRevivedRunsOnItsNodes(t *testing.T) {
 		w.end(job, 0, Cleared)
 	}
 	w.end(jobs[8], 0, Dated)
-	if found := w.book.index.revivedOn(ranges.Of(7, 8)); len(found) != 1 || found[0].Key != jobs[7] {
+	if found := w.book.index.revivedOn(ranges.Of(7, 8), func(*Run) bool { return true }); len(found) != 1 || found[0].Key != jobs[7] {
 		t.Errorf("it finds %d", len(found))
 	}
 }

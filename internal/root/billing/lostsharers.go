@@ -23,7 +23,9 @@ func (b *Book) doubtShares(r *Run, p Period, record *Record) {
 	}
 	var doubted regions
 	var theirs Stake
-	others := b.index.revivedOn(r.allNodes())
+	others := b.index.revivedOn(r.allNodes(), func(other *Run) bool { // hundreds may share a node
+		return other.Revival.Lost.From < p.Until && (other.Ended == 0 || other.unseenUntil() > p.From)
+	})
 	if b.InDoubt { // those that still run
 		near, _ := b.index.near(Region{r.allNodes(), Period{p.Until - 1, p.Until}})
 		others = sortedOnce(append(others, near...))

@@ -24,9 +24,7 @@ func (c *Collector) outline(r *Run) {
 	if t := c.book.index.lodgerOf(r); t != nil {
 		t.about = c.outlineOf(r)
 	}
-	if v := r.Revival; v != nil {
-		c.unseenUntil = max(c.unseenUntil, r.CopiedAt, v.Cleared, v.Lost.Until)
-	}
+	c.unseenUntil = max(c.unseenUntil, r.unseenUntil())
 }
 
 // outlineOf takes a run with one node.

@@ -194,12 +194,23 @@ func (b *Book) unseenTime(r *Run) (unseen []Region) {
 	return unseen
 }
 
+// unseenUntil returns a time after which the run has no unseenTime. That takes far less work.
+func (r *Run) unseenUntil() (until int64) {
+	if r.EndGuessed {
+		until = cmp.Or(r.Revival.Cleared, r.Revival.Lost.Until)
+	}
+	if r.CopiedAt != 0 && len(r.Stays[0].Nodes) == 0 {
+		until = max(until, r.Stays[0].Until)
+	}
+	return until
+}
+
 // revivedIn returns the runs that may have unseenTime in a region.
 func (c *Collector) revivedIn(region Region) []*Run {
 	if region.From >= c.unseenUntil {
 		return nil
 	}
-	return c.book.index.revivedOn(region.Nodes)
+	return c.book.index.revivedOn(region.Nodes, func(r *Run) bool { return r.unseenUntil() > region.From })
 }
 
 // freesShare reports whether a kept record has the true end of a run that still keeps its stakes after that.
