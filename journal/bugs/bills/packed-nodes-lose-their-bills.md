@@ -11,3 +11,5 @@
 **Tests.** `TestACrowdedNodeIsAskedAboutEachCellOnce` and `BenchmarkPackedNodes`; on real processes `packed-nodes-lose-their-bills`.
 
 **Cost.** The leader keeps up to 200,000 answers. On a node with over eight sharers, a job's peak is the highest mean between two counts.
+
+**Since.** Such bills still lagged by a minute, and at 512 jobs a node never came. [Outlines](../../packed-nodes.md) ended that: `TestAJobAmong512CostsAboutWhatOneAmong16Does`.

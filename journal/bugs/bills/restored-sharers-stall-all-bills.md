@@ -10,4 +10,4 @@
 
 **Tests.** `TestAQuestionLooksOnlyAtTheRevivedRunsOnItsNodes`. The script is `restored-sharers-stall-all-bills`.
 
-**Left.** That script still fails, in its one run on a crowded host. The bills settled, but each job had about 38 s of its 55 measured. The cause is not traced.
+**Left.** That script still failed, for [another cause](long-list-loses-its-dates.md).

@@ -16,3 +16,6 @@
 
 **On a crowded host** the script still fails. The entry takes about a second of CPU time on each root, and at a load of 200 on 32 cores that lasted over the 5 s after which a leader resigns. No root waited for the book's desk, and 0.5.0 is no quicker.
 The timeline is no longer sorted while it is in order, and the index keeps a list's room. In three runs in turn, the test went from 1.11, 1.30 and 1.22 s to 0.75, 0.90 and 0.93. What is left is mostly the filing of 4,001 runs in 300 blocks each.
+
+**The entry no longer waits for that filing.** It had waited because a correction could look up nodes in the state. From format 7 on those are looked up first, and the desk makes the corrections: `TestAnEntryWithDatesDoesNotWaitForItsCorrections`.
+In three runs in turn, the entry went from 526, 441 and 431 ms of CPU to 91, 75 and 75, and the desk has about 280 more. The script is no longer listed as open. It was right before the change too, even on one core beside 22 busy loops, so the failure was not seen again.
