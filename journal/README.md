@@ -146,6 +146,7 @@ day; [docs/performance.md](../docs/performance.md) has the current ones.
 | | [bills-on-the-loop](bills-on-the-loop.md) | What bills cost the leases' loop |
 | | [the-books-desk](the-books-desk.md) | How do bills leave that loop, when dates can end a job? |
 | | [late-bills](late-bills.md) | How do bills stay right when news is late, or the book is full? |
+| | [flooded-snapshots](flooded-snapshots.md) | What a flooded book costs in snapshots |
 | | [draws-past](draws-past.md) | How are the draw and ended jobs kept and found? |
 | | [live-page](live-page.md) | How are 9,600 nodes shown? |
 | | [shared-nodes](shared-nodes.md) | How do jobs on one node divide its bill, and when is a service billed? |

@@ -33,5 +33,5 @@ Answering from the old file while it is converted was not built: its totals have
 
 **Again.** With two copies of the script on two crowded cores, `usage` answered after 23 and 25 s, each time with all the jobs. The work is the same, so the script fails wherever the three roots get under about one core between them.
 
-**Profiled again,** with the three roots on one core. They took 10.3 s of CPU, and `usage` answered 11 s after one led. The checks of whole files have about 40% of that, the copying 19% and the conversion 20%.
+**Profiled again,** with the three roots on one core. They took 10.3 s of CPU, and `usage` answered 11 s after one led. The checks of whole files have about 40% of that, and the copying 19%.
 The checks are what keeps a damaged record from spreading, so nothing was changed. On three cores the script is right.
