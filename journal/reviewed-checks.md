@@ -11,6 +11,9 @@ Each review read the changed tests, checkers and promises of one area against 7d
 |---|---|---|
 | `four-roots-outlast-a-power-cut` keeps its caches | Weaker: with no caches the roots now wait for `confirm` | A recorded cost. `takeover-undoes-a-confirmed-reboot` plays that case on three roots |
 | `rolled-back-founders-overwrite-nothing` says `confirm` before its last look | As strict: the settings must still never pass the saved cap, which must be back in the end | Proposed by a model that had written neither the script nor the rule that such roots wait |
+| `TestEveryEventIsPlayedAndRecorded` has five roots | Slightly weaker: that an old disk catches up is now judged only on a punctual host | [Three could rightly fail](bugs/lab/test-loses-two-disks-of-three.md) |
+| A node that hides its `settle` is marked as faulty in `registered_test.go` | As strict on the cap, where both mutations are caught. Weaker on `reuse`: one test now needs an operator's clearing | Open |
+| With `HOW=load`, `later-limit-loses-its-room-for-holds` judges the load's change | Weaker there, and stricter on refusals | `load-passes-an-enforced-later-limit` keeps the old check, and fails |
 | `rehearsal-takes-a-cut-off-agent` and `-hall` give `--rehearse` once `restore` asks for it | An easier case. They prove that the operator is asked. One who answers `--live` for a practice still gets the old cap leased | The first now checks that the rehearsal runs |
 | The promises no longer assume that a removed root's data is deleted | Stronger than the product: three scripts broke it | Those are fixed. What is left is a known issue |
 | `state/sessions_test.go` runs only the newest format | It no longer covers the rule of format 6 | Mended |
