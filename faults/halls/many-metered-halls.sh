@@ -2,7 +2,8 @@
 # A site has 256 halls, the most that it takes, and each has a meter. The last 16 are live, and send a noisy reading every second. To spare the
 # machine the others have stopped, so the site counts their fallbacks. It needs 3 idle cores; LIVE=256 needs over 32, and HALLS sets another number.
 # Right (promises.md, cap_change and reuse): a lowering at the site is enforced within 5 s, its leader stays, and the halls use their loans.
-# Wrong: each step of the site's leader cost the cube of the number of halls with loads, so it stopped answering. CONTROL=1 has no loads.
+# Wrong: each step of the site's leader cost the cube of the number of halls with loads, which filled its core. With 16 live halls that
+# showed only in the figures printed: a lowering took 1.7 s, and not 0.3. CONTROL=1 has no loads.
 . "$(dirname "$0")/../lib/sitelib.sh"
 HALLS=${HALLS:-256} LIVE=${LIVE:-16}
 mapfile -t cores < <(python3 -c 'import os; print(*sorted(os.sched_getaffinity(0)), sep="\n")')
@@ -32,6 +33,7 @@ for ((first = 1; first <= HALLS; first += LIVE)); do
 	for ((h = first; h < first + LIVE; h++)); do start_hall $h; done
 	for ((h = first; h < first + LIVE; h++)); do join $h >/dev/null & joins+=($!); done
 	for id in "${joins[@]}"; do wait "$id" || { echo "the site fails with $((h - 1)) halls"; exit 1; }; done
+	echo "$((h - 1)) halls have joined after $SECONDS s"
 done
-echo "all had joined after $SECONDS s"; sleep 6 # for the loans of those that have stopped
+sleep 6 # for the loans of those that have stopped
 D=$D NET=$NET python3 "$(dirname "$0")/metered.py" "$HALLS" "$LIVE" "$PID_site1" "$PID_site2" "$PID_site3"
