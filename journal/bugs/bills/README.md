@@ -197,3 +197,4 @@ Most of these entries patch the design of f1db4f7, in which every root worked ou
 - [Roots that started years later pushed their records out](years-off-push-out-the-records.md)
 - [After a restore, a job lost its bill to a doubt about an earlier one](restore-unbills-the-job-after-a-shrunk-one.md)
 - [A second restore froze a bill that the first had left short](restores-freeze-a-doubted-share.md)
+- [A list of 100 jobs took 2 GB, and a job with no record was said not to have ended](full-day-swamps-a-search.md)

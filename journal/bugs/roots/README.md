@@ -78,3 +78,4 @@
 - [`root replace` refused the step that the manual gives](replace-refuses-an-empty-root.md)
 - [Two empty roots of four waited, where one empty and one dead went on](two-empty-roots-of-four-wait.md)
 - [A refusal's text differed between roots](refusal-differs-between-roots.md)
+- [The roots answered nothing for 8 s while a large machine started](cold-start-silences-the-roots.md)
