@@ -21,5 +21,5 @@ func (n *Node) leave(now clock.Time, before *job) {
 	if !n.device.slow || lasted > longestRecalled {
 		n.lastJob, n.memory = 0, block{}
 	}
-	n.began, n.started, n.peak, before.stirred = now, now, 0, true
+	n.began, n.peak, before.stirred = now, 0, true
 }
