@@ -11,13 +11,18 @@ import (
 // tightnessAge is how long a sum over all nodes is used.
 const tightnessAge = 5 * time.Second
 
+// tightnessLingers is how long a machine stays tight once its wants are met: a round of probes on slow devices.
+// The idle nodes would otherwise all take their margins back whenever a small job had its watts for a moment.
+const tightnessLingers = 16 * time.Second
+
 // tightness says whether the machine is tight, as in wire.Grant.
 type tightness struct {
-	tight      bool
-	under      power.Watts // the headroom under which it is
-	someQuick  bool        // some node has no wide margins
-	someBudget bool        // some has a budget of writes
-	nextLook   clock.Time
+	tight       bool
+	under       power.Watts // the headroom under which it is
+	someQuick   bool        // some node has no wide margins
+	someBudget  bool        // some has a budget of writes
+	nextLook    clock.Time
+	scarceUntil clock.Time
 }
 
 func (e *enclave) hasWideMargins() bool {
@@ -36,7 +41,10 @@ func (l *leader) followTightness(now clock.Time) {
 			}
 		}
 	}
-	t.tight = l.cap.Scarce && l.headroom() < t.under
+	if l.cap.Scarce {
+		t.scarceUntil = now.Add(tightnessLingers)
+	}
+	t.tight = now < t.scarceUntil && l.headroom() < t.under
 }
 
 // isLoose returns the value for wire.Offer. Quicker devices would wait for the watts of nodes that stay, and ramps and reserves count on exact shares.

@@ -51,6 +51,18 @@ func TestOthersMarginsDoNotStarveASmallJob(t *testing.T) {
 	}
 }
 
+// The job's want is often met for a moment, since the cap has room for all of it.
+func TestALoneJobOnAnIdleSlowMachineKeepsMostOfItsHeadroom(t *testing.T) {
+	t.Parallel()
+	s := parse(t, `
+duration: 60s
+machine: {nodes: 256, cap: 311040, enclave_size: 64, roots: 3, managers: 1, nodes_per_process: 64, device: bmc}
+jobs: [{id: only, nodes: "n[0255-0256]", power: 3.1kW}]`)
+	if mean := meanOfSeeds(t, s, 0, 2); mean < 2440 {
+		t.Errorf("its nodes draw %v on average, of the 3.1kW that there is room for", mean)
+	}
+}
+
 // meanOfSeeds returns the mean draw of a scenario's last job, over that many runs.
 func meanOfSeeds(t *testing.T, s *scenario.Scenario, first, seeds uint64) (sum power.Watts) {
 	last := len(s.Jobs) - 1
