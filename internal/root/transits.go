@@ -28,6 +28,7 @@ type transits struct {
 	awaited clock.Time  // when more last were, or some wants were unknown
 
 	floors       recent      // of floors that change
+	unread       recent      // of floors whose change has ended, but may yet show in readings
 	neededFloors power.Watts // what the floors took from the ceiling, at the last rebalance
 	floorChanged clock.Time  // when a change of floors was last under way
 
@@ -57,7 +58,7 @@ func (l *leader) followTransits(now clock.Time) {
 	t.floors.add(now, l.neededFloors()-t.neededFloors)
 	t.leaving, t.neededFloors = leaving, l.neededFloors()
 	if l.cap.Headroom() == 0 { // all nodes go to their floors, as in a recovery
-		t.moves, t.floors, t.unknown = nil, nil, nil
+		t.moves, t.floors, t.unread, t.unknown = nil, nil, nil, nil
 	}
 
 	began := l.handoverBegan(now)
@@ -66,8 +67,13 @@ func (l *leader) followTransits(now clock.Time) {
 	if len(t.floors) > 0 && (t.awaited == now || slices.ContainsFunc(l.enclaves, (*enclave).changesFloors)) {
 		t.floorChanged = now
 	}
-	t.fromWants = leaving + t.moves.sumUnderWay(now, moversBegan, t.awaited)
-	t.fromHeadroom = t.floors.sumUnderWay(now, began, t.floorChanged) + t.unknown.sumSince(began)
+	before := t.floors.sumSince(0)
+	floors := t.floors.sumUnderWay(now, began, t.floorChanged)
+	// A change of floors cuts nodes while it lands. Slow sensors show that only afterwards, and the wants dip then.
+	t.unread.add(now, before-floors)
+	unread := t.unread.sumSince(now.Add(-2 * l.state.LongestSettle()))
+	t.fromWants = leaving + t.moves.sumUnderWay(now, moversBegan, t.awaited) + unread
+	t.fromHeadroom = floors + t.unknown.sumSince(began)
 }
 
 // sumUnderWay is sumSince for changes that were last seen under way at some time. Once that is past, only new amounts count.

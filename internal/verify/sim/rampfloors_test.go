@@ -134,3 +134,22 @@ func (s *script) killLeaderAnd(manager *process, after time.Duration, stalled bo
 	leader.down()
 	manager.down()
 }
+
+func TestSlowNodesKeepTheirDrawUnderARampWhenTheirFloorsAreLowered(t *testing.T) {
+	for wait := range 4 {
+		t.Run(fmt.Sprint(wait), func(t *testing.T) {
+			bmc, _ := datasheet.Named("bmc")
+			s := newScriptOn(t, bmc, 3, 6100)
+			s.demand(1300, 1300, 1300, 1300)
+			s.enforce(floorOf("n[1-2]", lowest+1000))
+			s.wait(time.Duration(12+2*wait) * time.Second)
+			s.enforce(state.Request{Kind: state.SetRamp, Ramp: 90})
+			s.wait(3 * time.Second)
+			before := s.draw()
+			s.save(floorOf("n[1-2]", lowest))
+			if s.wait(14 * time.Second); s.draw() < before-4*12 {
+				t.Errorf("the draw fell from %v to %v", before, s.draw())
+			}
+		})
+	}
+}
