@@ -70,6 +70,7 @@ day; [docs/performance.md](../docs/performance.md) has the current ones.
 | | [trained-policy-losses](trained-policy-losses.md) | Where does the trained policy still lose, and what mends that? |
 | | [synchronous-jobs](synchronous-jobs.md) | How is a job that waits for its slowest node played and scored? |
 | | [forecasting](forecasting.md) | Which controller loses the least work? This overturns the estimators' rules |
+| | [overdue-raises](overdue-raises.md) | Why do the slowest starts on slow devices take so long, and whose raise goes first? |
 | | [even-raises](even-raises.md) | Where does the work go on slow devices? |
 | | [telling-lockstep](telling-lockstep.md) | Which jobs wait for their slowest node, and which of their nodes need more? |
 | | [lockstep-hint](lockstep-hint.md) | What should a job get when a rack holds part of it back? |

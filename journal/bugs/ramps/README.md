@@ -42,3 +42,4 @@
 - [Under a falling cap, one silent BMC wore all the others](silent-bmc-wears-the-rest.md)
 - [Hung nodes that could not leave switched the ramp off](hung-leavers-switch-the-ramp-off.md)
 - [One move after another hid a fall from the ramp](transits-hide-a-fall.md)
+- [Lower floors cost slow nodes watts under a ramp](floors-leave-transit-unread.md)

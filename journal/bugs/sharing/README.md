@@ -67,3 +67,4 @@
 - [On slow devices, rising jobs got their watts too late](band-swallows-probes.md)
 - [A slightly lower offer withdrew every raise that was still landing](raises-withdrawn-in-flight.md)
 - [A takeover or a short cut cost nodes in spanning circuits their watts](stuck-watts-and-parts-wants.md)
+- [A lone job on slow nodes lost its watts each time that it got them](tightness-flickers.md)
