@@ -81,7 +81,7 @@ Each row is on top of what was shipped, on eight days of 1,920 nodes and the six
 | The stride: a new job that draws all its setting wants 40% more | 8.7, and one break of `reuse` | 5.34 | 12.8 |
 | That, and a first guess of at least 85% of the range | | 0.3 more on shapes, and `arrays` broke `reuse` | |
 | The stride, and a node that ends a job keeps its watts until its next reading | 9.1 | 5.26 | 12.8 |
-| Those, with new jobs' raises overdue after 0.5 s and others' after 2.2 to 3 s | 8.2, also at 9,600 nodes | 5.29 | 13.0 |
+| Those, with new jobs' raises overdue after 0.5 s and others' after 2.2 to 3 s | 8.2, also at 9,600 nodes | 5.29 | 0.3 to 0.5 more, on three of the days |
 | The stride, and a pinned job returns at once to a recent peak | 8.8 | 5.35 | 12.87 |
 
 The stride is "Keep a new job that draws all it is given well ahead of its setting". On six fresh days it took p99 from 9.5 to 8.8, for 0.04 more misplaced.
