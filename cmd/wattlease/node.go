@@ -17,6 +17,7 @@ import (
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
+	"wattlease/internal/base/priority"
 	"wattlease/internal/config/cluster"
 	"wattlease/internal/node/agentd"
 	"wattlease/internal/node/guard/link"
@@ -71,7 +72,7 @@ func (c *nodeAgentCommand) Run(ctx context.Context) error {
 // agents returns all that the agents need but their devices.
 func (c *nodeAgentCommand) agents(config *cluster.Config, names []string) (agents agentd.Config, err error) {
 	directory := config.Directory()
-	agents = agentd.Config{Directory: directory, Log: newLog()}
+	agents = agentd.Config{Directory: directory, Hurry: priority.ForAgent(), Log: newLog()}
 	if agents.Addr, err = listenAddr(c.Listen); err != nil {
 		return agents, err
 	}

@@ -1,4 +1,4 @@
-// Package priority lets a root or a manager run before the other processes of its machine.
+// Package priority lets a root, a manager or a late agent run before the other processes of its machine.
 package priority
 
 import (
@@ -25,16 +25,21 @@ func Raise(lessNice int) {
 }
 
 // ForManager raises the process to a manager's priority. The function that it returns raises it to a root's, or takes that back.
-func ForManager() (hurry func(bool)) {
+func ForManager() (hurry func(bool)) { return between(Manager, Root) }
+
+// ForAgent returns a function that raises the process to a manager's priority, or takes that back.
+func ForAgent() (hurry func(bool)) { return between(0, Manager) }
+
+func between(usual, hurried int) (hurry func(bool)) {
 	inverted, err := unix.Getpriority(unix.PRIO_PROCESS, 0)
 	if err != nil {
 		return nil
 	}
 	hurry = func(on bool) {
 		if on {
-			set(20 - inverted - Root)
+			set(20 - inverted - hurried)
 		} else {
-			set(20 - inverted - Manager)
+			set(20 - inverted - usual)
 		}
 	}
 	hurry(false)

@@ -8,6 +8,7 @@ import (
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
+	"wattlease/internal/base/priority"
 	"wattlease/internal/node/agentd"
 	"wattlease/internal/node/hardware"
 	"wattlease/internal/node/hardware/model"
@@ -32,7 +33,7 @@ func (c *child) nodes(ctx context.Context) error {
 	}
 	indexes := map[string]int{}
 	var nodes []hardware.Node
-	agents := agentd.Config{Addr: c.Layout.Addr(c.First), Log: c.log, Filter: c.board.Filter(c.Layout, c.First), Roots: c.Layout.RootAddrs(c.cluster)}
+	agents := agentd.Config{Hurry: priority.ForAgent(), Addr: c.Layout.Addr(c.First), Log: c.log, Filter: c.board.Filter(c.Layout, c.First), Roots: c.Layout.RootAddrs(c.cluster)}
 	if c.Layout.OwnAddresses {
 		agents.NodeAddrs = map[string]netip.AddrPort{}
 	}
