@@ -15,7 +15,7 @@ const (
 
 // least is the first guard: a node that keeps drawing its whole setting is given more, for a moment in each cycle, and for good if
 // that does not free it. Such a node's readings say nothing of its demand, so training cannot see what a missed rise costs.
-func (n *Node) least(now clock.Time) float32 { return max(n.probe(now), n.watch()) }
+func (n *Node) least(now clock.Time) float32 { return max(n.probe(now), n.watch(), n.tried()) }
 
 // watch lets the probe of an idle slow node last until the rest. A job that starts with no notice could otherwise go unseen
 // for a whole cycle, which leaves a parallel one too little time to climb. In the rest the node learns its sensor's gain.
