@@ -11,7 +11,8 @@ type trials struct {
 	round int
 	raise    float32    // of the present round; 0 between trials
 	roundEnd clock.Time // of that
-	drew, pinned float32
+	drew, pinned, stand float32
+	stood clock.Time
 }
 
 type trial struct{ offered, drew, kept, step float32 }
@@ -54,6 +55,7 @@ func (j *job) try(now clock.Time, since float32) {
 	}
 	draw, pinned := j.whole()
 	j.pinned = toward(j.pinned, pinned, squash(since, 1))
+	if abs(draw-j.stand) > xStill { j.stand, j.stood = draw, now } else { j.stand = toward(j.stand, draw, squash(since, 2*d.lap)) }
 	gap := time.Duration(xEvery) * time.Second
 	slot := uint64(now.Sub(0)+j.enclave.supply.Ahead) / uint64(gap)
 	switch {
@@ -79,7 +81,7 @@ func (j *job) try(now clock.Time, since float32) {
 		for _, n := range j.members {
 			t, r := &n.trial, &n.last
 			t.kept = min(t.kept, r.draw)
-			if size < 2 || j.key != 0 && j.pinned < xPin || j.key == 0 && r.draw < idleWant || !n.isLive(now) || r.bound-r.draw > dipDepth && j.key == 0 {
+			if size < 2 || j.key != 0 && seconds(now.Sub(j.stood)) < xLong*d.lap || j.key == 0 && n.past.crests[0]-n.past.trough > 2*xStill || j.key == 0 && xZero == 0 || j.key != 0 && j.all[toldBound]-j.all[toldDraw] > xGap || j.key != 0 && j.pinned < xPin || j.key == 0 && r.draw < idleWant || !n.isLive(now) || r.bound-r.draw > xGap && j.key == 0 {
 				continue
 			}
 			t.offered, t.drew, t.step = r.bound+step, r.draw, step
