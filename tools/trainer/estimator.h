@@ -49,6 +49,10 @@ struct Job {
 	Part part, sent, apart;
 	int heard = 0;
 	bool shifted = false;
+	Stand still;
+	Gain gain;
+	float pinned = 0, raise = 0;
+	int count = 0, roundEnd = 0;
 };
 
 // Published is a want or an extra, which moves only by more than a dead band.
@@ -65,8 +69,10 @@ struct Node {
 	int rank = 0;
 	Reading last, before;
 	bool sensed = false, listed = false;
-	int began = 0, stepped = 0, freed = 0, stood = 0;
-	float stand = 0, lastJob = 0, prior = 0.5f, peak = 0, idle = 9, late = 0, size = 0;
+	int began = 0, stepped = 0, freed = 0;
+	Stand still;
+	Gain gain;
+	float offered = 0, lastJob = 0, prior = 0.5f, peak = 0, idle = 9, late = 0, size = 0;
 	Block memory, told;
 	Past past;
 	Value high, low, mean, offset, need, lean, pull, lift, own;
@@ -123,7 +129,12 @@ class Enclave {
 	void sumUp(int now, Job &j);
 	void publish(int now, Job &j);
 	void publish(int now, Node &n);
-	float least(int now, const Node &n) const { return max(probe(now, n), watch(n)); }
+	float least(int now, const Node &n) const { return max(max(probe(now, n), watch(n)), tried(n)); }
+	static constexpr float firstRaise = 0.02f, stillDraw = 0.025f, tightGap = 0.04f;
+	float tried(const Node &n) const;
+	void tryRaise(int now, Job &j, float since);
+	bool mayBeHeld(int now, const Node &n) const;
+	template <class TakesPart> void beginRound(int now, Job &j, float draw, float raise, TakesPart takesPart);
 	float watch(const Node &n) const;
 	float probe(int now, const Node &n) const;
 	float most(int now, const Node &n) const { return min(mostIfIdle(n), mostIfSteady(now, n)); }
@@ -178,8 +189,8 @@ inline void Enclave::hear(int now, Node &n, const Reading &r, float inherited) {
 		n.freed = now;
 	if (r.pinned.is == 0 && n.job->key == 0)
 		n.idle = min(n.idle, r.draw.is);
-	if (abs(r.draw.is - n.stand) > r.margin())
-		n.stood = now, n.stand = r.draw.is;
+	n.still.note(now, r.draw.is, r.margin());
+	n.gain.highest = max(n.gain.highest, r.draw.is);
 	if (seconds(r.at - n.began) >= device.window && r.draw.is > n.peak + 0.03f)
 		n.peak = r.draw.is;
 	n.before = n.last, n.last = r, n.sensed = true, n.job->stirred |= stirs;
@@ -285,7 +296,7 @@ inline void Enclave::step(int now, Node &n, bool moved) {
 		n.need = tape.clamp(need, -0.5f, 0.5f);
 	}
 	if (moved) {
-		n.late = n.size = 0;
+		n.late = n.size = n.offered = 0, n.gain = {};
 	} else if (r.pinned.is < n.before.pinned.is && r.draw.is < n.before.draw.is - Rhythm::dipDepth / 2) {
 		j.falls = min<float>(j.falls + 1, j.members.size());
 		j.dipDraw = toward(j.dipDraw, r.draw.is, 1 / j.falls);
@@ -415,6 +426,7 @@ inline void Enclave::step(int now, Job &j) {
 	j.pull = o[5], j.balance = o[6], j.lift = o[8], j.lean = o[9], j.heed = tape.sigmoid(o[10]), j.aim = tape.sigmoid(o[11]);
 	j.all = all, j.freest = max(j.freest, age > device.lap + 0.0005f ? 1 - all.is[toldPinned] : 0);
 	j.ordered = max(j.ordered, 3 * (all.is[toldLateAndLarge] - 0.8f / std::sqrt(size)));
+	tryRaise(now, j, since);
 }
 
 // blend is on the tape as one step, since it runs for every node whenever its job steps.
@@ -464,6 +476,46 @@ inline void Enclave::publish(int now, Job &j) {
 	}
 }
 
+inline float Enclave::tried(const Node &n) const {
+	const Job &j = *n.job;
+	bool fell = n.last.pinned.is == 0 && n.last.draw.is < n.gain.before - Rhythm::dipDepth;
+	return (j.raise == firstRaise && j.phase != probing) || fell ? 0 : min(n.offered, 1.f);
+}
+
+inline void Enclave::tryRaise(int now, Job &j, float since) {
+	float draw = j.all.is[toldDraw], pinned = j.all.is[toldPinned];
+	if (j.apart.nodes > 0)
+		draw = j.sent.draw + j.apart.draw, pinned = j.sent.pinned + j.apart.pinned;
+	j.still.level = toward(j.still.level, draw, squash(since, 2 * device.lap + 1));
+	j.still.note(now, draw, stillDraw);
+	j.pinned = toward(j.pinned, pinned, squash(since, 1)), j.gain.highest = max(j.gain.highest, draw);
+	int count = now / 8000;
+	if (float raise = j.raise; raise > 0 && now >= j.roundEnd) {
+		bool followed = j.key != 0 && j.gain.follows(raise);
+		beginRound(now, j, draw, 3 * raise, [&](Node &n) { return n.offered > 0 && n.offered < 1 && (followed || (j.key == 0 && n.gain.follows(raise))); });
+	} else if (raise == 0 && count != j.count && j.phase == probing && j.members.size() + j.apart.nodes > 1) {
+		beginRound(now, j, draw, firstRaise, [&](Node &n) { return !device.kind->inRounds() && isLive(now, n) && mayBeHeld(now, n); });
+	}
+	j.count = count;
+}
+
+inline bool Enclave::mayBeHeld(int now, const Node &n) const {
+	const Job &j = *n.job;
+	const Reading &r = n.last;
+	if (j.key == 0)
+		return r.draw.is > 0.1f && r.bound.is - r.draw.is < tightGap && n.past.crests[0] - n.past.trough < 2 * stillDraw;
+	return j.pinned > 0.02f && j.all.is[toldBound] - j.all.is[toldDraw] < tightGap && seconds(now - j.still.since) > max(device.lap, 1.f) + 0.0005f;
+}
+
+template <class TakesPart> void Enclave::beginRound(int now, Job &j, float draw, float raise, TakesPart takesPart) {
+	j.raise = 0, j.gain = {draw, draw}, j.roundEnd = now + device.round;
+	for (Node *n : j.members)
+		if (const Reading &r = n->last; takesPart(*n))
+			n->offered = max(n->offered, r.bound.is) + raise, n->gain = {r.draw.is, r.draw.is}, j.raise = raise;
+		else
+			n->offered = 0, n->gain = {};
+}
+
 inline float Enclave::watch(const Node &n) const {
 	return device.kind->slow && !device.kind->inRounds() && n.job->key == 0 && !scarce && n.job->phase != resting && n.last.draw.is < 0.02f ? n.last.margin() : 0;
 }
@@ -491,7 +543,7 @@ inline float Enclave::mostIfIdle(const Node &n) const {
 
 inline float Enclave::mostIfSteady(int now, const Node &n) const {
 	const Reading &r = n.last;
-	if (device.kind->slow || r.pinned.is > 0 || now - max(n.stood, n.began) <= device.kind->cycle)
+	if (device.kind->slow || r.pinned.is > 0 || now - max(n.still.since, n.began) <= device.kind->cycle)
 		return 1;
 	return min(max(r.draw.is, 0.f) + r.margin() * (n.job->phase == resting ? 1 : 2), 1.f);
 }

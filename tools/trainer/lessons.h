@@ -24,7 +24,7 @@ class Lesson {
 		else if (family == scarceMachines)
 			drawScarceMachine();
 		else if (family == hardCases)
-			!synchronous ? drawHardCase() : r.chance(0.25f) ? drawScatteredJobs() : r.chance(0.33f) ? drawLongClimb() : drawHardSynchronousCase();
+			!synchronous ? drawHardCase() : r.chance(0.3f) ? drawClimbingJobs() : r.chance(0.25f) ? drawScatteredJobs() : r.chance(0.33f) ? drawLongClimb() : drawHardSynchronousCase();
 		else if (family == busyMachines)
 			drawBusyMachine();
 		else if (r.chance(kind.chance.uneven))
@@ -448,6 +448,24 @@ class Lesson {
 			addSlot(r.oneOf({8, 32, 32}), r.between(0.5f, 3) * s.weight, m.nodes[0].enclave);
 		}
 		addFiller(0.1f, 0.9f);
+	}
+
+	// Noisy and uneven jobs whose demands rise in any way, and which the cap has room for. Each rise only makes their nodes wait longer.
+	void drawClimbingJobs() {
+		fragmented = r.chance(0.5f);
+		float peaks = 0;
+		for (int k = 0; k < 5; k++) {
+			Style style = synchronousStyle();
+			Job &j = style.job;
+			j.wait = r.chance(0.6f) ? r.between(0, 0.2f) : j.wait, j.noise = r.scale(0.004f, 0.08f), j.hinted = false;
+			j.announced = r.chance(0.75f), j.tier = r.oneOf({0, 1}), style.spread = r.oneOf({0, 0.01, 0.03, 0.05, 0.1});
+			Slot &s = addSlot(r.oneOf({4, 8, 8, 12, 20}));
+			Job &added = addShapedJob(s, style, r.chance(0.5f) ? zero : toward(zero, lateStart(), 0.5f), end,
+									  r.pick({oneRise, oneRise, stairsUp, stairsUp, drift, drift, setup, heavy, checkpoints}));
+			peaks += s.whole() * (*std::max_element(added.power.begin(), added.power.end()) - m.lowest - m.idle);
+		}
+		demanded = toward(demanded, peaks, 0.8f);
+		addFiller(0.1f, 0.95f);
 	}
 
 	// Small jobs in crumbs, which meet at barriers more often than a sensor reads. Each crumb's waits hide what the others lack.

@@ -10,7 +10,7 @@ namespace estimate {
 // Timing is `device` in device.go.
 struct Timing {
 	const Class *kind;
-	int hurried, calm, probeEnds, restBegins;
+	int hurried, calm, probeEnds, restBegins, round;
 	float write, settle, sample, window, lap;
 	float traits[6], lowest;
 	int beat;
@@ -21,6 +21,7 @@ struct Timing {
 		write = m.secondsOf(d.write), settle = m.secondsOf(d.settle), sample = m.secondsOf(d.sample), window = m.secondsOf(d.window), lap = m.lap();
 		restBegins = kind->cycle - (kind->slow ? 3000 : (2 * d.write + d.settle) * kind->tick * 9 / 8 + 160);
 		probeEnds = min((d.write + d.settle + max(d.window + d.sample - d.settle, d.write) + 1) * kind->tick, restBegins);
+		round = (d.lap() + d.write) * kind->tick + 300;
 		float all[] = {write / lap, settle / lap, sample / lap, window / lap, squash(lap, 1), squash(m.lowest, 1)};
 		std::copy_n(all, 6, traits);
 		lowest = m.lowest, beat = max(d.lap() / 12 + 1, 2) * kind->tick;
@@ -37,6 +38,22 @@ struct Reading {
 	float allPinned = 0, error = 0, doubt = 0, unsteady = 0, flag = 0;
 
 	float margin() const { return 2 * error + 0.003f; }
+};
+
+struct Stand {
+	float level = 0;
+	int since = 0;
+
+	void note(int now, float draw, float within) {
+		if (abs(draw - level) > within)
+			*this = {draw, now};
+	}
+};
+
+struct Gain {
+	float before = 0, highest = 0;
+
+	bool follows(float raise) const { return highest - before > 0.6f * raise; }
 };
 
 struct Rhythm {

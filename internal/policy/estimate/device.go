@@ -76,6 +76,7 @@ type device struct {
 
 	hurried, calm         time.Duration // between two steps of a job, with real news and without
 	beat                  time.Duration // of its jobs' echoes
+	round                 time.Duration // of a trial
 	probeEnds, restBegins time.Duration // in each cycle
 	traits                [6]float32    // what the networks are told of it
 }
@@ -94,6 +95,7 @@ func deviceOf(t datasheet.Timing, span datasheet.Range) device {
 	}
 	// A probe waits for the cuts that pay for it, and must then last through a whole reading.
 	d.probeEnds = min(t.Write+t.Settle+max(t.Window+t.Sample-t.Settle, t.Write)+p.tick, d.restBegins)
+	d.round = 2*t.Write + t.Settle + t.Sample + t.Window + 300*time.Millisecond
 	d.lowest = float32(span.Min) / float32(max(span.Span(), 1))
 	d.traits = [...]float32{d.write / d.lap, d.settle / d.lap, d.sample / d.lap, d.window / d.lap, squash(d.lap, 1), squash(d.lowest, 1)}
 	return d

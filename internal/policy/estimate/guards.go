@@ -62,7 +62,7 @@ func (n *Node) mostIfIdle() float32 {
 // The networks would take a job's lighter nodes for ones that wait, and keep them as high as the others.
 func (n *Node) mostIfSteady(now clock.Time) float32 {
 	r := &n.last
-	if n.device.slow || r.pinned > 0 || now.Sub(max(n.stood, n.began)) <= n.device.cycle {
+	if n.device.slow || r.pinned > 0 || now.Sub(max(n.still.since, n.began)) <= n.device.cycle {
 		return 1
 	}
 	return min(max(r.draw, 0)+r.margin()*(1+is(n.job.phase != resting)), 1)
