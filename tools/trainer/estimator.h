@@ -52,7 +52,7 @@ struct Job {
 	Stand still;
 	Gain gain;
 	float pinned = 0, raise = 0;
-	int count = 0, roundEnd = 0;
+	int gaps = 0, round = 0, roundEnd = 0;
 };
 
 // Published is a want or an extra, which moves only by more than a dead band.
@@ -134,6 +134,7 @@ class Enclave {
 	float tried(const Node &n) const;
 	void tryRaise(int now, Job &j, float since);
 	bool mayBeHeld(int now, const Node &n) const;
+	bool hasFollowed(const Node &n, float size) const;
 	template <class TakesPart> void beginRound(int now, Job &j, float draw, float raise, TakesPart takesPart);
 	float watch(const Node &n) const;
 	float probe(int now, const Node &n) const;
@@ -478,42 +479,51 @@ inline void Enclave::publish(int now, Job &j) {
 
 inline float Enclave::tried(const Node &n) const {
 	const Job &j = *n.job;
+	bool isAhead = n.last.bound.is - n.last.draw.is > Rhythm::dipDepth;
 	bool fell = n.last.pinned.is == 0 && n.last.draw.is < n.gain.before - Rhythm::dipDepth;
-	return (j.raise == firstRaise && j.phase != probing) || fell ? 0 : min(n.offered, 1.f);
+	return (j.round == 1 && j.phase != probing) || fell ? 0 : min({n.offered, isAhead ? n.last.draw.is + Rhythm::dipDepth : 1, 1.f});
 }
 
 inline void Enclave::tryRaise(int now, Job &j, float since) {
-	float draw = j.all.is[toldDraw], pinned = j.all.is[toldPinned];
+	float draw = j.all.is[toldDraw], pinned = j.all.is[toldPinned], size = j.members.size() + j.apart.nodes;
 	if (j.apart.nodes > 0)
 		draw = j.sent.draw + j.apart.draw, pinned = j.sent.pinned + j.apart.pinned;
 	j.still.level = toward(j.still.level, draw, squash(since, 2 * device.lap + 1));
 	j.still.note(now, draw, stillDraw);
 	j.pinned = toward(j.pinned, pinned, squash(since, 1)), j.gain.highest = max(j.gain.highest, draw);
-	int count = now / 8000;
-	if (float raise = j.raise; raise > 0 && now >= j.roundEnd) {
-		bool followed = j.key != 0 && j.gain.follows(raise);
-		beginRound(now, j, draw, 3 * raise, [&](Node &n) { return n.offered > 0 && n.offered < 1 && (followed || (j.key == 0 && n.gain.follows(raise))); });
-	} else if (raise == 0 && count != j.count && j.phase == probing && j.members.size() + j.apart.nodes > 1) {
-		beginRound(now, j, draw, firstRaise, [&](Node &n) { return !device.kind->inRounds() && isLive(now, n) && mayBeHeld(now, n); });
+	int gaps = now / 8000;
+	if (j.round > 0 && now >= j.roundEnd) {
+		beginRound(now, j, draw, 3 * j.raise, [&](Node &n) { return hasFollowed(n, size); });
+	} else if (j.round == 0 && gaps != j.gaps && (gaps % 4 == 0 || !scarce) && j.phase == probing && size > 1) {
+		float raise = j.key != 0 ? clamp(4 * firstRaise / std::sqrt(size), 0.007f, firstRaise) : firstRaise;
+		beginRound(now, j, draw, raise, [&](Node &n) { return !device.kind->inRounds() && isLive(now, n) && mayBeHeld(now, n); });
 	}
-	j.count = count;
+	j.gaps = gaps;
+}
+
+inline bool Enclave::hasFollowed(const Node &n, float size) const {
+	const Job &j = *n.job;
+	Gain g = j.key != 0 ? j.gain : n.gain;
+	float noise = n.last.error / (j.key != 0 ? std::sqrt(size) : 2);
+	return n.offered > 0 && n.offered < 1 && g.highest - g.before > 0.5f * j.raise + noise;
 }
 
 inline bool Enclave::mayBeHeld(int now, const Node &n) const {
 	const Job &j = *n.job;
 	const Reading &r = n.last;
 	if (j.key == 0)
-		return r.draw.is > 0.1f && r.bound.is - r.draw.is < tightGap && n.past.crests[0] - n.past.trough < 2 * stillDraw;
+		return r.error < firstRaise && r.draw.is > 0.1f && max(n.want.is, r.bound.is) - r.draw.is < tightGap && n.past.crests[0] - n.past.trough < 2 * stillDraw;
 	return j.pinned > 0.02f && j.all.is[toldBound] - j.all.is[toldDraw] < tightGap && seconds(now - j.still.since) > max(device.lap, 1.f) + 0.0005f;
 }
 
 template <class TakesPart> void Enclave::beginRound(int now, Job &j, float draw, float raise, TakesPart takesPart) {
-	j.raise = 0, j.gain = {draw, draw}, j.roundEnd = now + device.round;
+	int round = 0;
 	for (Node *n : j.members)
 		if (const Reading &r = n->last; takesPart(*n))
-			n->offered = max(n->offered, r.bound.is) + raise, n->gain = {r.draw.is, r.draw.is}, j.raise = raise;
+			n->offered = max(n->offered, min(r.bound.is, r.draw.is + tightGap)) + raise, n->gain = {r.draw.is, r.draw.is}, round = j.round + 1;
 		else
 			n->offered = 0, n->gain = {};
+	j.round = round, j.raise = raise, j.gain = {draw, draw}, j.roundEnd = now + device.round;
 }
 
 inline float Enclave::watch(const Node &n) const {

@@ -52,8 +52,6 @@ struct Stand {
 
 struct Gain {
 	float before = 0, highest = 0;
-
-	bool follows(float raise) const { return highest - before > 0.6f * raise; }
 };
 
 struct Rhythm {

@@ -76,7 +76,7 @@ type device struct {
 
 	hurried, calm         time.Duration // between two steps of a job, with real news and without
 	beat                  time.Duration // of its jobs' echoes
-	round                 time.Duration // of a trial
+	round                 time.Duration // of a trial: long enough for a cut, the raise that it pays for, and a whole reading of that
 	probeEnds, restBegins time.Duration // in each cycle
 	traits                [6]float32    // what the networks are told of it
 }
