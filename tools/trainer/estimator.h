@@ -130,7 +130,7 @@ class Enclave {
 	void publish(int now, Job &j);
 	void publish(int now, Node &n);
 	float least(int now, const Node &n) const { return max(max(probe(now, n), watch(n)), tried(n)); }
-	static constexpr float firstRaise = 0.02f, stillDraw = 0.025f, tightGap = 0.04f;
+	static constexpr float firstRaise = 0.02f, stillDraw = 0.025f, tightGap = 0.06f;
 	float tried(const Node &n) const;
 	void tryRaise(int now, Job &j, float since);
 	bool mayBeHeld(int now, const Node &n) const;

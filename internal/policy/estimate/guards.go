@@ -2,7 +2,7 @@ package estimate
 
 import "wattlease/internal/base/clock"
 
-// These are all that overrides the networks, which are trained with them in place.
+// These and trial.go are all that overrides the networks. The trainer has them too.
 
 const (
 	// leastMargin is what a probe adds to twice the sensor's error. Less could be lost in the sharing's rounding.

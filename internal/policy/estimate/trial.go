@@ -22,7 +22,7 @@ const (
 	// followedPart of a raise must be drawn for another round to follow.
 	followedPart = 0.5
 	// A job is tried if its draw has stayed within stillDraw, is within tightGap of its bound, and leastPinned of its readings were pinned.
-	stillDraw, tightGap, leastPinned = 0.025, 0.04, 0.02
+	stillDraw, tightGap, leastPinned = 0.025, 0.06, 0.02
 )
 
 // trials is what a job keeps of them.
