@@ -51,8 +51,10 @@ struct Job {
 	bool shifted = false;
 	Stand still;
 	Gain gain;
-	float pinned = 0, raise = 0;
+	float pinned = 0, raise = 0, slack = 0;
 	int gaps = 0, round = 0, roundEnd = 0;
+
+	float unused() const { return all.is[toldBound] - all.is[toldDraw]; }
 };
 
 // Published is a want or an extra, which moves only by more than a dead band.
@@ -492,7 +494,9 @@ inline void Enclave::tryRaise(int now, Job &j, float since) {
 	j.still.note(now, draw, stillDraw);
 	j.pinned = toward(j.pinned, pinned, squash(since, 1)), j.gain.highest = max(j.gain.highest, draw);
 	int gaps = now / 8000;
-	if (j.round > 0 && now >= j.roundEnd) {
+	if (j.round > 0 && j.key != 0 && pinned < 0.02f && j.unused() > j.slack + 0.5f * j.raise) {
+		beginRound(now, j, draw, 0, [](Node &) { return false; });
+	} else if (j.round > 0 && now >= j.roundEnd) {
 		beginRound(now, j, draw, 3 * j.raise, [&](Node &n) { return hasFollowed(n, size); });
 	} else if (j.round == 0 && gaps != j.gaps && (gaps % 4 == 0 || !scarce) && j.phase == probing && size > 1) {
 		float raise = j.key != 0 ? clamp(4 * firstRaise / std::sqrt(size), 0.007f, firstRaise) : firstRaise;
@@ -513,7 +517,7 @@ inline bool Enclave::mayBeHeld(int now, const Node &n) const {
 	const Reading &r = n.last;
 	if (j.key == 0)
 		return r.error < firstRaise && r.draw.is > 0.1f && max(n.want.is, r.bound.is) - r.draw.is < tightGap && n.past.crests[0] - n.past.trough < 2 * stillDraw;
-	return j.pinned > 0.02f && j.all.is[toldBound] - j.all.is[toldDraw] < tightGap && seconds(now - j.still.since) > max(device.lap, 1.f) + 0.0005f;
+	return j.pinned > 0.02f && j.unused() < tightGap && seconds(now - j.still.since) > max(device.lap, 1.f) + 0.0005f;
 }
 
 template <class TakesPart> void Enclave::beginRound(int now, Job &j, float draw, float raise, TakesPart takesPart) {
@@ -523,7 +527,7 @@ template <class TakesPart> void Enclave::beginRound(int now, Job &j, float draw,
 			n->offered = max(n->offered, min(r.bound.is, r.draw.is + tightGap)) + raise, n->gain = {r.draw.is, r.draw.is}, round = j.round + 1;
 		else
 			n->offered = 0, n->gain = {};
-	j.round = round, j.raise = raise, j.gain = {draw, draw}, j.roundEnd = now + device.round;
+	j.round = round, j.raise = raise, j.gain = {draw, draw}, j.slack = j.unused(), j.roundEnd = now + device.round;
 }
 
 inline float Enclave::watch(const Node &n) const {

@@ -34,6 +34,7 @@ type trials struct {
 	raise    float32 // in that round
 	roundEnd clock.Time
 	gain     gain
+	slack    float32 // between its bound and its draw, before that round
 }
 
 // stand is a level that a draw has stayed near.
@@ -80,6 +81,8 @@ func (j *job) try(now clock.Time, since float32) {
 	j.pinned, j.gain.highest = toward(j.pinned, pinned, squash(since, 1)), max(j.gain.highest, draw)
 	gaps := uint64(now.Sub(0)+j.enclave.supply.Ahead) / uint64(trialGap)
 	switch {
+	case j.round > 0 && j.key != 0 && pinned < leastPinned && j.unused() > j.slack+(1-followedPart)*j.raise: // the raise has freed it
+		j.beginRound(now, draw, 0, func(*Node) bool { return false })
 	case j.round > 0 && now >= j.roundEnd:
 		j.beginRound(now, draw, growth*j.raise, func(n *Node) bool { return n.hasFollowed(size) })
 	case j.round == 0 && gaps != j.gaps && (gaps%scarceGaps == 0 || !j.enclave.scarce) && j.phase == probing && size > 1:
@@ -92,13 +95,15 @@ func (j *job) try(now clock.Time, since float32) {
 	j.gaps = gaps
 }
 
+func (j *job) unused() float32 { return j.all[toldBound] - j.all[toldDraw] }
+
 // mayBeHeld judges a node with no job by itself, since nobody knows which others it may wait for. A poor sensor would not show its raise.
 func (n *Node) mayBeHeld(now clock.Time) bool {
 	j, r := n.job, &n.last
 	if j.key == 0 {
 		return r.error < firstRaise && r.draw > idleWant && max(n.want, r.bound)-r.draw < tightGap && n.past.crests[0]-n.past.trough < 2*stillDraw
 	}
-	return j.pinned > leastPinned && j.all[toldBound]-j.all[toldDraw] < tightGap && seconds(now.Sub(j.still.since)) > max(j.device.lap, 1)
+	return j.pinned > leastPinned && j.unused() < tightGap && seconds(now.Sub(j.still.since)) > max(j.device.lap, 1)
 }
 
 // hasFollowed reports whether the node goes on to another round. Its job has that many nodes in all.
@@ -121,5 +126,5 @@ func (j *job) beginRound(now clock.Time, draw, raise float32, takesPart func(*No
 			n.trial = trial{}
 		}
 	}
-	j.round, j.raise, j.gain, j.roundEnd = round, raise, gain{draw, draw}, now.Add(j.device.round)
+	j.round, j.raise, j.gain, j.slack, j.roundEnd = round, raise, gain{draw, draw}, j.unused(), now.Add(j.device.round)
 }
