@@ -499,8 +499,8 @@ inline void Enclave::tryRaise(int now, Job &j, float since) {
 	} else if (j.round > 0 && now >= j.roundEnd) {
 		beginRound(now, j, draw, 3 * j.raise, [&](Node &n) { return hasFollowed(n, size); });
 	} else if (j.round == 0 && gaps != j.gaps && (gaps % 4 == 0 || !scarce) && j.phase == probing && size > 1) {
-		float raise = j.key != 0 ? clamp(4 * firstRaise / std::sqrt(size), 0.007f, firstRaise) : firstRaise;
-		beginRound(now, j, draw, raise, [&](Node &n) { return !device.kind->inRounds() && isLive(now, n) && mayBeHeld(now, n); });
+		float raise = j.key != 0 ? clamp(4 * firstRaise / std::sqrt(size), 0.007f, 2 * firstRaise) : firstRaise;
+		beginRound(now, j, j.still.level, raise, [&](Node &n) { return !device.kind->inRounds() && isLive(now, n) && mayBeHeld(now, n); });
 	}
 	j.gaps = gaps;
 }

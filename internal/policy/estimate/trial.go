@@ -17,7 +17,7 @@ import (
 const (
 	// While watts are scarce, one small job pays for every trial, and they come scarceGaps times less often.
 	trialGap, scarceGaps = 8 * time.Second, 4
-	// The first raise is less for a job of over 16 nodes, whose mean draw shows a smaller one. Each later one is growth times the last.
+	// firstRaise suits a job of 16 nodes. The mean draw of a larger one shows a smaller raise. Each later one is growth times the last.
 	leastRaise, firstRaise, growth = 0.007, 0.02, 3
 	// followedPart of a raise must be drawn for another round to follow.
 	followedPart = 0.5
@@ -88,9 +88,9 @@ func (j *job) try(now clock.Time, since float32) {
 	case j.round == 0 && gaps != j.gaps && (gaps%scarceGaps == 0 || !j.enclave.scarce) && j.phase == probing && size > 1:
 		raise := float32(firstRaise)
 		if j.key != 0 {
-			raise = clamp(4*firstRaise/root(size), leastRaise, firstRaise)
+			raise = clamp(4*firstRaise/root(size), leastRaise, 2*firstRaise)
 		}
-		j.beginRound(now, draw, raise, func(n *Node) bool { return n.timing.HasTimer() && n.isLive(now) && n.mayBeHeld(now) })
+		j.beginRound(now, j.still.level, raise, func(n *Node) bool { return n.timing.HasTimer() && n.isLive(now) && n.mayBeHeld(now) })
 	}
 	j.gaps = gaps
 }
