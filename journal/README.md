@@ -77,6 +77,7 @@ day; [docs/performance.md](../docs/performance.md) has the current ones.
 | | [slow-devices](slow-devices.md) | Why does a poller win on slow devices, and how are fast swings told from slow ones? |
 | | [plateaus](plateaus.md) | Where does the work go on each device, and when should a slow job stand still? |
 | | [keeping-reuse](keeping-reuse.md) | What keeps a forecast's mistakes from breaking the promise of reuse? |
+| | [trials](trials.md) | What finds a parallel job that the networks hold down? |
 | | [long-jobs](long-jobs.md) | What do the networks do with jobs of real length? |
 | | [probes](probes.md) | How long can an estimate be wrong? |
 | | [turns](turns.md) | How are a job's turns followed and foretold? |

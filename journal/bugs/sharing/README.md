@@ -16,6 +16,7 @@
 - [The busy half of a job was cut whenever the other half dipped](halves-take-turns.md)
 - [A node that woke from a hang stayed at its floor](hang-misleads-gauge.md)
 - [A job with quick dips was cut down to them](hidden-peaks.md)
+- [A parallel job whose demand rose stayed down for good](hidden-rise-holds-a-job-down.md)
 - [Why seeds missed reuse, cause by cause](late-watts.md)
 - [On a poor sensor, a large rise was climbed margin by margin](level-climbs-its-margin.md)
 - [A job that followed a long one stayed under its demand](long-job-slows-the-next.md)
