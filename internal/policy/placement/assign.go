@@ -72,8 +72,7 @@ func (p *Placer) Assign(now clock.Time) (assignments []Assignment) {
 			from.carry(-e.weight())
 		}
 		to.carry(e.weight())
-		e.takeoverEnds = p.Managers.Time.Add(strainedTakeover)
-		to.process.takeovers, to.process.busyUntil = to.process.takeovers+1, e.takeoverEnds
+		p.Managers.beginTakeover(e, to)
 		e.tenure.successor = to
 		assignments = append(assignments, Assignment{Enclave: e.status.Name, Manager: to.Session})
 	}
@@ -88,7 +87,7 @@ func (p *Placer) Assign(now clock.Time) (assignments []Assignment) {
 func (p *Placer) review(now clock.Time, e *Enclave, from *manager) *manager {
 	ms, t := &p.Managers, &e.tenure
 	if ms.lacksManager(e, from) {
-		if others := ms.candidates(from); len(others) > 0 && !p.hasHandsFull(others[0]) {
+		if others := ms.candidates(from); len(others) > 0 && (ms.cannotWait(from) || !p.hasHandsFull(others[0])) {
 			p.alertUntil = ms.Time.Add(alertFor)
 			return others[0]
 		}

@@ -51,6 +51,15 @@ func (ms *Managers) byTakeovers(a, b *manager) int {
 	return a.process.takeovers - b.process.takeovers
 }
 
+// beginTakeover notes that a manager has been given an enclave. One whose nodes were all silent before takes no place in the ration, since no answer would end its takeover.
+func (ms *Managers) beginTakeover(e *Enclave, to *manager) {
+	to.process.busyUntil = ms.Time.Add(strainedTakeover)
+	if dark := e.status.Roster != 0 && e.status.Answering == 0; !dark {
+		e.takeoverEnds = to.process.busyUntil
+		to.process.takeovers++
+	}
+}
+
 // isTakingOver reports whether the enclave has lately been assigned, and its successor has yet to hear the nodes.
 func (ms *Managers) isTakingOver(e *Enclave) bool {
 	return ms.Time < e.takeoverEnds && (e.tenure.successor != nil || e.status.Answering == 0)
@@ -67,4 +76,12 @@ func (p *Placer) hasHandsFull(m *manager) bool {
 	}
 	managers = max(managers, 2)
 	return ms.allStrained && m.process.takeovers*managers*(managers-1) >= len(p.Enclaves) && m.process.takeovers > 1
+}
+
+// cannotWait reports whether a manager has been silent for so long that its leases need a successor now, however busy. It is nil if the leader has not heard it.
+func (ms *Managers) cannotWait(m *manager) bool {
+	if m == nil {
+		return ms.sinceFirst.Since(0) > gappySuspicion
+	}
+	return ms.Since(m.heard) > maxSuspicion
 }

@@ -140,3 +140,27 @@ func TestOnBusyCoresASurveyIsCheapAndCallsNoLateManagerDeaf(t *testing.T) {
 		t.Errorf("the busy managers were asked for %d rounds of pings in 4 s", rounds)
 	}
 }
+
+// Two at a time, the survivor would need over 3 s.
+func TestOnBusyCoresOneManagerStillRescuesFourThatAreLost(t *testing.T) {
+	s := busyScript(t)
+	s.rule(&rule{match: traffic(nil, nil, wire.KindRoster), delay: 500 * time.Millisecond})
+	s.killAll(processesOf(s.managers[1:]))
+	s.keepLeases(5 * time.Second)
+}
+
+func TestOnBusyCoresEnclavesOfDeadNodesHoldUpNoTakeover(t *testing.T) {
+	s := busyScript(t)
+	s.refuses = hasEnded
+	s.killAll(processesOf(s.world.nodes[:12]))
+	s.wait(2 * time.Second)
+	survivor := s.managers[0].self()
+	s.killAll(s.managersBesides(survivor))
+	began := s.now
+	s.until("the living are taken over", func() bool {
+		return !slices.ContainsFunc(s.world.nodes[12:16], func(n *node) bool { return s.managerFor(n) != survivor })
+	})
+	if took := s.now.Sub(began); took > time.Second {
+		t.Errorf("that took %v", took)
+	}
+}
