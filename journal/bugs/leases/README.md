@@ -49,3 +49,4 @@
 - [A takeover on slow storage dropped its nodes (open for a manager that dies)](takeover-on-slow-storage.md)
 - [A manager that was restarted left its nodes to one that could not reach them](restart-hands-nodes-to-a-cut-off-manager.md)
 - [A starved manager with three loops kept its nodes](starved-manager-with-loops-keeps-its-work.md)
+- [Enclaves of dead nodes used up the takeovers](dark-enclaves-use-up-the-takeovers.md)
