@@ -39,7 +39,6 @@ type sender struct {
 	called   clock.Time
 	callGap  time.Duration
 	witness  bool // as in wire.Grant
-	slightCuts
 }
 
 type sentGrant struct {
@@ -98,7 +97,7 @@ func (n *member) serve(now clock.Time) {
 
 // isUnserved reports whether the node is due a grant that it has not been sent.
 func (n *member) isUnserved(now clock.Time) bool {
-	return (n.asked || n.changed() && now >= n.cutDue) && n.heardLately(now)
+	return (n.asked || n.changed()) && n.heardLately(now)
 }
 
 func (n *member) sendWhatIsDue(now clock.Time) {
@@ -127,7 +126,7 @@ func (n *member) sendWhatIsDue(now clock.Time) {
 		n.enclave.congestion.suspect(now)
 	}
 	cutMaybeLost, raiseMaybeLost := owed && ackLate, n.sent.resend && waited >= resendGap
-	outOfDate := !n.putsOffCut(now) && n.changed() || n.asked || until.Sub(n.sent.until) > silence
+	outOfDate := n.asked || n.changed() || until.Sub(n.sent.until) > silence
 	if outOfDate || cutMaybeLost || raiseMaybeLost {
 		n.grantOrHoldBack(now)
 	}
@@ -154,11 +153,7 @@ func (n *member) heldBackUntil() clock.Time {
 
 // changed reports whether the node's last grant is out of date.
 func (n *member) changed() bool {
-	return n.lease.Offer() != n.sent.headroom || n.termsChanged()
-}
-
-func (n *member) termsChanged() bool {
-	return n.FloorVersion != n.sent.floorVersion || n.jobTag() != n.sent.job
+	return n.lease.Offer() != n.sent.headroom || n.FloorVersion != n.sent.floorVersion || n.jobTag() != n.sent.job
 }
 
 func (n *member) grant(now clock.Time) {
@@ -183,7 +178,7 @@ func (n *member) grant(now clock.Time) {
 		anchor: g.Anchor, until: g.Until, ends: n.lease.Heard().Add(g.Until.Sub(g.Anchor)), pace: pace, resend: large && !busy,
 		brief: g.Until.Sub(g.Anchor) < lease.NodeTerm,
 	}
-	n.asked, n.heldBack, n.slightCuts = false, 0, slightCuts{}
+	n.asked, n.heldBack = false, 0
 	n.delivery.send(now, g.Seq)
 	if g.Ack && n.awaited == 0 {
 		n.awaited = now

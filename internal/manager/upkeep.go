@@ -190,6 +190,5 @@ func (n *member) nextChange(now clock.Time) clock.Time {
 		consider(n.sent.at.Add(n.leeway() + resendGap))
 	}
 	consider(n.heldBackUntil())
-	consider(n.cutDue)
 	return next
 }
