@@ -42,6 +42,7 @@ type enclave struct {
 
 	ramp       ramp
 	congestion congestion
+	shortage   shortage
 	questions  questions
 	summing    summing
 	lapses     lapses

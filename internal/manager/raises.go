@@ -14,7 +14,8 @@ import (
 // A small raise that gives a node all it wants goes first, if the node has no peers or has waited long. Until its margin comes, it cannot show that it wants more.
 
 // writeWorth is how long a node's whole range may go to waste for the price of one write. Less splits raises into more pieces.
-const writeWorth = 20 * time.Millisecond
+// In a shortage, the pieces would keep other nodes' grants waiting.
+const writeWorth, writeWorthInShortage = 20 * time.Millisecond, 100 * time.Millisecond
 
 // evenRounds is how often a pass shares its room out evenly, before the first nodes take the rest. More costs CPU under circuits.
 const evenRounds = 2
@@ -144,7 +145,11 @@ func (n *member) leastRaise() power.Watts {
 	if n.writesShowInRamp() {
 		return n.Range.Span()
 	}
-	return n.Range.Span() * power.Watts(writeWorth) / power.Watts(n.settling()+writeWorth)
+	worth := writeWorth
+	if n.enclave.shortage.lasts {
+		worth = writeWorthInShortage
+	}
+	return n.Range.Span() * power.Watts(worth) / power.Watts(n.settling()+worth)
 }
 
 func (n *member) raiseTo(now clock.Time, target power.Watts) {
