@@ -42,7 +42,6 @@ type enclave struct {
 
 	ramp       ramp
 	congestion congestion
-	shortage   shortage
 	questions  questions
 	summing    summing
 	lapses     lapses

@@ -123,14 +123,11 @@ func (l *limit) sumWideMargins() {
 const fullLoad = 5000
 
 // cheapness returns how many of the enclave's grants cost as much as one to a lone node. Its steps are that much finer, by the square root.
-// Where devices settle at once, wider steps would add a third to all that is misplaced, so there neither a load nor a shortage widens them.
+// Where devices settle at once, wider steps would add a third to all that is misplaced, so there a load does not widen them.
 func (e *enclave) cheapness() float64 {
 	idleness := max(fullLoad/float64(max(len(e.manager.members), 1)), 1)
-	switch {
-	case !e.settles():
+	if !e.settles() {
 		return max(e.nodesPerAgent(), idleness*idleness)
-	case e.shortage.lasts:
-		return 1
 	}
 	return idleness * idleness
 }

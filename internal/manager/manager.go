@@ -171,7 +171,6 @@ func (m *Manager) KeepUp(now clock.Time) clock.Time {
 		m.tellRoots(now)
 		for _, e := range m.enclaves {
 			e.watchCongestion(now, m.beats)
-			e.followShortage()
 		}
 	}
 	for _, e := range m.enclaves {

@@ -14,8 +14,7 @@ import (
 // A small raise that gives a node all it wants goes first, if the node has no peers or has waited long. Until its margin comes, it cannot show that it wants more.
 
 // writeWorth is how long a node's whole range may go to waste for the price of one write. Less splits raises into more pieces.
-// In a shortage, the pieces would keep other nodes' grants waiting.
-const writeWorth, writeWorthInShortage = 20 * time.Millisecond, 100 * time.Millisecond
+const writeWorth = 20 * time.Millisecond
 
 // evenRounds is how often a pass shares its room out evenly, before the first nodes take the rest. More costs CPU under circuits.
 const evenRounds = 2
@@ -145,11 +144,7 @@ func (n *member) leastRaise() power.Watts {
 	if n.writesShowInRamp() {
 		return n.Range.Span()
 	}
-	worth := writeWorth
-	if n.enclave.shortage.lasts {
-		worth = writeWorthInShortage
-	}
-	return n.Range.Span() * power.Watts(worth) / power.Watts(n.settling()+worth)
+	return n.Range.Span() * power.Watts(writeWorth) / power.Watts(n.settling()+writeWorth)
 }
 
 func (n *member) raiseTo(now clock.Time, target power.Watts) {

@@ -103,8 +103,8 @@ func (p *Pool) Add(place, nodes int, has power.Watts) Seat {
 	return Seat{p, len(p.needs) - 1}
 }
 
-// SetSteps comes after the nodes have been added. It applies to a node from when its need is next set or the level changes.
-// Steps are the finer, the less a change costs: nodes that share an agent also share datagrams. They are also no wider than
+// SetSteps comes after the nodes have been added, and before their needs are set. Steps are the finer,
+// the less a change costs: nodes that share an agent also share datagrams. They are also no wider than
 // the slack, or no level might do. Only a small circuit's may be, to keep its nodes from being written so often.
 func (p *Pool) SetSteps(nodesPerAgent float64) {
 	if p.fine {
