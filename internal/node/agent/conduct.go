@@ -48,7 +48,7 @@ type conduct struct {
 	proven   bool        // it has passed one since it was last untested, or a test began
 	partly   bool        // with proven: some part was idle in that test
 	testedAt power.Watts // the setting of the test that its manager asks for; 0 for none
-	trial    *trial      // nil while testedAt is 0, which spares every sample its fetch from memory
+	trial    trial
 	blame    blame
 	tried    bool   // this run has been untested at some time
 	suspects uint64 // the parts that its high readings covered, as in device.Reading.Covers
@@ -171,7 +171,7 @@ func (c *conduct) hear(now clock.Time, g *wire.Grant, covered uint64) power.Watt
 		c.resumeTrial(covered)
 	}
 	if g.Test && c.testedAt == 0 {
-		c.trial, c.proven = new(trial), false
+		c.trial, c.proven = trial{}, false
 	}
 	if c.testedAt = 0; g.Test {
 		c.testedAt = g.Floor + g.Headroom
@@ -179,23 +179,15 @@ func (c *conduct) hear(now clock.Time, g *wire.Grant, covered uint64) power.Watt
 	if c.isTested() {
 		return c.trial.setting(now, g)
 	}
-	c.forgetTrial()
+	c.trial = trial{}
 	return g.Floor + g.Headroom
-}
-
-// forgetTrial has any test begin anew.
-func (c *conduct) forgetTrial() {
-	if c.trial = nil; c.testedAt != 0 {
-		c.trial = new(trial)
-	}
 }
 
 // resumeTrial takes over an earlier run's quarantine. Any of the measured parts may have brought it on. One
 // whose sensor has failed is left to its guard, or no reading would ever count.
 func (c *conduct) resumeTrial(covered uint64) {
 	if !c.untested {
-		c.forgetTrial()
-		c.blame = blame{inherited: true}
+		c.trial, c.blame = trial{}, blame{inherited: true}
 	}
 	c.untested, c.tried, c.proven, c.suspects = true, true, false, c.suspects|covered
 }
