@@ -124,6 +124,7 @@ day; [docs/performance.md](../docs/performance.md) has the current ones.
 | | [giant-day](giant-day.md) | Why do 250,000 nodes on 32 cores break `reuse`? |
 | | [vector-networks](vector-networks.md) | How can the estimator's networks be quick, in Go, and give the same answers everywhere? |
 | | [large-days](large-days.md) | What do the largest days still lose, and to what? |
+| | [dear-grants](dear-grants.md) | Do fewer grants make a manager cheaper, or a full machine's score better? |
 | | [at-the-limits](at-the-limits.md) | What breaks at the limits that the manual states? |
 | | [backlog](backlog.md) | In what order does a manager that is behind send? |
 | | [seals](seals.md) | How are datagrams signed and replays refused? |
