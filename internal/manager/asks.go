@@ -130,6 +130,8 @@ func (e *enclave) sumAsks(now clock.Time) {
 			l.ask = wire.Ask{Watts: e.sumTargets(l) + max(l.pool.Slack(), 1), Held: l.Held()}
 			if e.letsStay && len(l.budgeted) == 0 {
 				l.markPatience()
+			} else {
+				l.ask.Patient = wire.PatientPart(l.patient, l.ask.Watts-l.ask.Held)
 			}
 		}
 	}

@@ -36,6 +36,7 @@ type thriftyLimit struct {
 	short    bool        // as in wire.Offer. The root says so of a shared limit, and each pass of any other
 	lowering bool        // the root holds more than the limit has room for
 	lacks    power.Watts // the room that their raises need
+	patient  power.Watts // the part of that which is not urgent
 	unheard  power.Watts // what stuck nodes hold beyond their offers
 	leaves   power.Watts // what the room leaves each of them lacking
 }
@@ -77,7 +78,7 @@ func (n *member) resumeWrites(now clock.Time, r *wire.Report) {
 			n.lease.Raise(min(r.Granted, n.lease.Held()))
 		}
 	}
-	n.thrift.Claim(n.Floor + n.lease.Offer())
+	n.thrift.Claim(n.Floor+n.lease.Offer(), r.Sensed.AtBound)
 }
 
 // payForGrant is called with each grant's headroom, before that counts as sent.
@@ -118,8 +119,12 @@ func (e *enclave) moveBudgeted(now clock.Time) {
 	}
 	e.manager.looks += len(all)
 	for _, l := range e.limits {
-		l.lacks = 0
+		l.lacks, l.patient = 0, 0
 	}
+	for _, n := range all {
+		n.thrift.Setting, n.thrift.Share = n.Floor+n.lease.Offer(), n.Floor+n.share()
+	}
+	e.thrift.Weigh(now)
 	for _, n := range all {
 		n.weighRaise(now)
 	}
@@ -135,11 +140,14 @@ func (e *enclave) moveBudgeted(now clock.Time) {
 }
 
 func (n *member) weighRaise(now clock.Time) {
-	n.thrift.Setting, n.thrift.Share = n.Floor+n.lease.Offer(), n.Floor+n.share()
 	if n.lacks = 0; n.sharing && n.isWorthRaise(now, n.share()) {
 		n.lacks = n.share() - n.lease.Offer()
+		needs, urgent := max(n.share()-n.lease.Held(), 0), n.thrift.IsUrgent()
 		for _, l := range n.limits {
-			l.lacks += max(n.share()-n.lease.Held(), 0)
+			l.lacks += needs
+			if !urgent {
+				l.patient += needs
+			}
 		}
 	}
 }
@@ -151,13 +159,13 @@ func (n *member) cutIfWorth(now clock.Time) {
 		n.cutTo(now, n.share())
 		return
 	}
-	cut := n.thrift.Cut(now)
+	cut, wait := n.thrift.Cut(now)
 	if !wanted || !n.sharing || e.collecting(now) || n.isWriting(now) || cut == 0 {
 		n.surplus = 0
 		return
 	}
 	n.surplus = cmp.Or(n.surplus, now)
-	if due := n.surplus.Add(thrift.CutWait(size)); now < due {
+	if due := n.surplus.Add(wait); now < due {
 		e.due = min(e.due, due)
 		return
 	}
@@ -177,9 +185,10 @@ func (e *enclave) raiseBudgeted(now clock.Time) {
 		for _, l := range n.limits {
 			left = max(left, l.leaves)
 		}
-		piece := n.lacks - left
+		own := min(n.lacks, n.lease.Held()-n.lease.Offer()) // what a cut of its own has yet to free takes no room
+		piece := min(max(n.lacks-left, own), n.thrift.Stage()-n.Floor-n.lease.Offer())
 		if target := n.lease.Offer() + piece; piece > 0 && !n.thrift.IsCrumb(now, n.Floor+target) && !n.isWriting(now) && n.isWorthRaise(now, target) {
-			n.lease.Raise(target)
+			n.rise(now, target)
 			n.lacks = 0
 			n.queue(now)
 		}

@@ -1,7 +1,7 @@
 // Package thrift serves the devices that allow only so many writes a minute. A mistake here wastes watts or writes, and cannot break the cap.
 //
-// A Budget counts a node's writes. An Enclave forecasts each job's demand with a small network, and each node's difference from its job with another.
-// A few trained levers turn those into wants, and say which moves are worth a write. tools/thrift/policy.h must do the same.
+// A Budget counts a node's writes. An Enclave gives its nodes their wants, from what each job's readings have shown, and says which moves are worth a write.
+// A moved watt takes a lap to arrive, so it stays near an equal split unless a job's need clearly differs, and for long.
 //
 // All powers that are not Watts are parts of the node's range.
 package thrift
@@ -62,14 +62,6 @@ func (b *Budget) credit(now clock.Time) float32 {
 	return float32((float64(now.Sub(b.unspentSince(now))) + advanced) / float64(b.period))
 }
 
-// advanced is 1 while the next half minute will earn few writes, since they were advanced, and 0 after the first minute.
-func (b *Budget) advanced(now clock.Time) float32 {
-	if !b.Begun() {
-		return 1
-	}
-	return clamp(2*float32(b.began.Add(time.Minute).Sub(now))/float32(time.Minute), 0, 1)
-}
-
 // unspentSince lets a node save up for nearly a minute, and for at least one cut.
 func (b *Budget) unspentSince(now clock.Time) clock.Time {
 	return max(b.paid, now.Add(-b.mostSaved()))
@@ -77,7 +69,7 @@ func (b *Budget) unspentSince(now clock.Time) clock.Time {
 
 func (b *Budget) mostSaved() time.Duration { return max(time.Minute-b.period, 2*b.period-1) }
 
-// wealth is the credit by which moves are priced. The prices were trained on a budget that saves up usualSavings
+// wealth is the credit by which moves are priced. The prices are for a budget that saves up usualSavings
 // writes. A smaller one counts as that when it is full, or it could never afford a move.
 func (b *Budget) wealth(now clock.Time) float32 {
 	const usualSavings = 5

@@ -14,18 +14,16 @@ import (
 //
 // Its owner calls Regroup after each change of the roster, Node.Hear with each report, and Update in each pass.
 type Enclave struct {
-	jobs      []*job
-	byKey     map[uint64]*job
-	nodes     int
-	machine   Machine
-	beat, lap time.Duration // the shortest of its nodes'
-	next      clock.Time    // the next beat
-	ended     int           // how many nodes' jobs have since the last
-	turnover  float32       // the share of its nodes whose jobs have lately ended in a lap
-	shortage  float32       // how often raises have lately found no watts
+	jobs    []*job
+	byKey   map[uint64]*job
+	nodes   int
+	machine Machine
+	next    clock.Time // the next beat
 
-	familiar       float32 // how much the next two rest on, from 0 to 1
-	usual, variety float32 // the demand of the jobs that have ended, and how far those differed
+	ended    int     // how many nodes' jobs have since the last
+	turnover float32 // the share of its nodes whose jobs have lately ended in a lap
+	idle     float32 // the share of its nodes that are
+	shortage float32 // how often raises have lately found no watts
 }
 
 // Machine is what the root says of the whole.
@@ -36,8 +34,14 @@ type Machine struct {
 	Short bool // as in wire.Offer
 }
 
-// beatsPerLap is how often a job's network runs while a move shows in the readings.
-const beatsPerLap = 11
+// beat is how often the wants are renewed.
+const beat = time.Second
+
+// In a beat, the turnover and the shortage go so far towards what it showed.
+const turnoverGain, shortageGain = 0.05, 0.33
+
+// idleStock is what an enclave's idle nodes may keep together, as a part of all its nodes' ranges.
+const idleStock = 0.025
 
 // Regroup takes the nodes that have budgets, whose Settings must be up to date. Those whose jobs have changed have new wants at once.
 func (e *Enclave) Regroup(now clock.Time, nodes iter.Seq2[*Node, *wire.Member]) {
@@ -45,11 +49,11 @@ func (e *Enclave) Regroup(now clock.Time, nodes iter.Seq2[*Node, *wire.Member]) 
 		j.members = j.members[:0]
 	}
 	known, started := e.byKey, []*job(nil)
-	e.jobs, e.byKey, e.nodes, e.beat, e.lap = e.jobs[:0], make(map[uint64]*job, len(known)), 0, time.Hour, time.Hour
+	e.jobs, e.byKey, e.nodes = e.jobs[:0], make(map[uint64]*job, len(known)), 0
 	for n, m := range nodes {
 		t := m.Timing
 		n.span, n.window, n.lap = m.Range, t.Window, max(t.Write+t.Settle+t.Sample+t.Window, periodOf(m.WritesPerMin))
-		e.nodes, e.lap, e.beat = e.nodes+1, min(e.lap, n.lap), min(e.beat, max(n.lap/beatsPerLap, 4*Deliberation))
+		e.nodes++
 		j := n.job
 		if j == nil || j.key != m.Job || m.Job != 0 {
 			if j = e.byKey[m.Job]; j == nil {
@@ -57,7 +61,7 @@ func (e *Enclave) Regroup(now clock.Time, nodes iter.Seq2[*Node, *wire.Member]) 
 			}
 		}
 		if j == nil {
-			j = newJob(now, m, n)
+			j = &job{key: m.Job, inherited: n.job == nil}
 			started = append(started, j)
 		}
 		if j.members = append(j.members, n); len(j.members) == 1 {
@@ -68,8 +72,8 @@ func (e *Enclave) Regroup(now clock.Time, nodes iter.Seq2[*Node, *wire.Member]) 
 		}
 	}
 	for _, j := range e.jobs {
-		for _, n := range j.members {
-			if n.job != j {
+		for i, n := range j.members {
+			if n.scouts = i%scoutEvery == 0; n.job != j {
 				e.join(now, n, j)
 			}
 		}
@@ -80,32 +84,14 @@ func (e *Enclave) Regroup(now clock.Time, nodes iter.Seq2[*Node, *wire.Member]) 
 	}
 }
 
-// newJob takes the job's first node. If that is new here, the job has most likely run for long.
-func newJob(now clock.Time, m *wire.Member, first *Node) *job {
-	if first.job == nil {
-		return &job{key: m.Job}
-	}
-	return &job{key: m.Job, began: now}
-}
-
-// begin starts from what the job's nodes have.
-func (j *job) begin() {
-	each := 1 / float32(len(j.members))
-	j.want, j.former = 0, 0
-	for _, n := range j.members {
-		j.want, j.former = j.want+each*clamp(n.part(n.Setting), leastWant, 1), j.former+each*n.former
-	}
-	j.aim, j.past.usualShare = j.want, j.want
-}
-
 func (e *Enclave) join(now clock.Time, n *Node, j *job) {
 	if !n.isJobless() {
-		weight := 1 / float32(e.nodes)
-		e.ended, e.familiar = e.ended+1, toward(e.familiar, 1, weight)
-		e.variety, e.usual = toward(e.variety, abs(n.former-e.usual)*is(e.usual > 0), weight/e.familiar), toward(e.usual, n.former, weight/e.familiar)
+		e.ended++
 	}
-	j.followed = j.followed || n.job != nil && (n.job.key != 0 || n.job.followed)
-	n.job, n.joined, n.reading, n.traits = j, now, reading{}, traits{}
+	if n.job != nil { // a node that is new here has most likely been in its job for long
+		n.joined = now
+	}
+	n.job, n.reading, n.tilt, n.heeded = j, reading{}, 0, 0
 	n.Want, n.Peak, n.Extra = n.watts(max(j.want, leastWant)), 0, 0
 }
 
@@ -119,23 +105,27 @@ func (e *Enclave) Update(now clock.Time, m Machine) (renewed bool, due clock.Tim
 		return false, e.next
 	}
 	if e.next == 0 { // a shortage that another manager has left has lasted a while
-		e.shortage = is(m.Short)
+		e.shortage = is(m.Short) / 2
 	}
 	const early = 50 * time.Millisecond // the two clocks' difference is not steady
-	e.next = now.Add(early + e.beat - time.Duration(uint64(now.Add(m.Ahead+early))%uint64(e.beat)))
+	e.next = now.Add(early + beat - time.Duration(uint64(now.Add(m.Ahead+early))%uint64(beat)))
+	var idle float32
 	for _, j := range e.jobs {
 		j.think(now, e)
+		idle += is(j.idles)
 	}
-	e.turnover, e.ended = toward(e.turnover, float32(e.ended)/float32(e.nodes)/e.laps(), e.over(4)), 0
-	e.shortage = toward(e.shortage, is(m.Short), e.over(0.5))
+	const beatsPerLap = 11
+	each := 1 / float32(e.nodes)
+	e.turnover, e.idle, e.ended = toward(e.turnover, beatsPerLap*each*float32(e.ended), turnoverGain), each*idle, 0
+	e.shortage = toward(e.shortage, is(m.Short), shortageGain)
 	return true, e.next
 }
 
-// laps returns the length of a beat.
-func (e *Enclave) laps() float32 { return float32(e.beat) / float32(e.lap) }
-
-// over returns the part of the way that a running mean goes in a beat, if it covers so many laps.
-func (e *Enclave) over(laps float32) float32 { return e.laps() / (e.laps() + laps) }
+// stock returns what an idle node may keep for its next job. A parallel job that starts on it would otherwise
+// stand still for a lap, with all its other nodes. Together the idle nodes keep less than `reuse` allows.
+func (e *Enclave) stock() float32 {
+	return idleStock / max(e.idle, idleStock)
+}
 
 // Part returns the enclave's part of a job, which has no nodes unless some of them have budgets.
 func (e *Enclave) Part(now clock.Time, key uint64) estimate.Part {

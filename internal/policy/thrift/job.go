@@ -1,7 +1,7 @@
 package thrift
 
 import (
-	"math"
+	"cmp"
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
@@ -9,167 +9,153 @@ import (
 	"wattlease/internal/protocol/water"
 )
 
-// A job's phase says what is known of it.
+// Every node wants leastWant, or an idle one could never show that it has work. restingWant is enough once its idle reading is known.
+const leastWant, restingWant = 0.03, 0.01
+
+// mostExtra is the most by which a node's share may differ from an equal one, as a part of that.
+const mostExtra = 0.3
+
 const (
-	sensed = iota
-	blind  // it has started, and no reading shows it yet
-	idling // it is one node whose job has ended, and which may soon get another
-	stray  // it is one node that has had no announced job here, or that runs one unannounced
-	phases
+	// A new job is expected to need prior. Until it has been read, it wants inherits of what its nodes' last jobs needed.
+	prior, inherits = 0.8, 0.9
+	// A job needs leastMargin more than it draws, and marginScatters times its scatter, up to mostScattered.
+	leastMargin, marginScatters, mostScattered = 0.014, 2.5, 0.008
+	// A guess goes so far to the top of the range. A job of largeJob of the machine or more goes less far, and poorDoubt less if those that pay have nothing.
+	smallGuess, largeGuess, largeJob, poorDoubt = 0.95, 0.7, 0.16, 0.8
+	// A job counts its own tier as this poor while that is being filled, since all below have nothing then. In a beat, poverty goes povertyGain of the way.
+	ownPoverty, povertyGain = 0.6, 0.5
+	// A job whose need varies aims so far above what those that pay get.
+	aboveEqual = 0.25
+	// In a beat, a part goes so far towards its whole job's aim, but stays within mostApart of its own.
+	agreement, mostApart = 0.1, 0.12
+
+	// A low job keeps a part of a normal job's share, for the next jobs on its nodes: keepPerTurnover times the enclave's turnover, up to mostKept.
+	// While it is young it also keeps lowStock of the ranges of all the machine's nodes, against the others' first guesses.
+	keepPerTurnover, mostKept, lowStock = 10, 0.48, 0.035
+	// A node whose job has ended keeps all its watts for idleBeats, and its stock while it is young.
+	idleBeats, youngBeats = 6, 60
 )
-
-// Levers are the choices that follow a forecast. Each is a number from 0 to 1, which a few signs move.
-const (
-	boldness = iota // which quantile of its demand the job wants
-	margin          // added to that
-	leeway          // how far that may be under its sustained demand
-	rise            // how quickly the want follows upwards
-	fall            // and downwards
-	hope            // how far it may want more than it has drawn, once it has fallen
-	keep            // the part of a normal job's share that it keeps, if its priority is low
-
-	tilting   // how far a node's tilt counts in its want
-	hastening // and in its share of too few watts
-
-	raiseCost // the rest make the terms of a move
-	cutCost
-	lastRaise
-	lastCut
-	saving
-	reserve
-	patience
-	crumb
-	evening
-	levers
-)
-
-// These guards override the networks, and one more is in termsOf.
-const (
-	// Every node wants leastWant, or an idle one could never show that it has work. restingWant is enough once its idle reading is known.
-	leastWant, restingWant = 0.03, 0.01
-	// A job that has been pinned for a lap at its want climbs by leastClimb, since its readings say nothing of its demand.
-	// A node with no job that stays pinned wants unannounced at once, since `reuse` leaves time for only one guess.
-	leastClimb, unannounced = 0.06, 0.9
-	// A job that has drawn clearly less for so many laps, with no node pinned, wants little more than that. Its forecast may hope for much longer.
-	likelyFallen, surelyFallen, fallenMargin = 0.65, 2, 0.04
-)
-
-// A job that another manager has served wants no less than it has, until it has been read for settlingIn laps.
-const settlingIn = 0.6
-
-// mostTilt is the most by which a node's share may differ from an equal one, as a part of that.
-const mostTilt = 0.3
 
 // job is the nodes of one job in one enclave, or one node that has none.
 type job struct {
-	key      uint64
-	priority power.Priority
-	members  []*Node
-	began    clock.Time // 0 if that was under another manager
-	followed bool       // its nodes have had another job here
-	former   float32    // the demand of that
+	key       uint64
+	priority  power.Priority
+	members   []*Node
+	inherited bool    // it began under another manager
+	beats     int     // since it began here
+	size      float32 // its part of the machine's nodes
 
 	whole estimate.Part // with the parts in other enclaves
 	heard clock.Time
 
-	past      past
-	forecast  [forecasts]float32
-	aim, want float32 // by this part's forecast alone, and as all parts agree
+	idles     bool // it is one node, which has no work
+	demand    demand
+	stage     stage
+	had       float32 // what its nodes had when it began, as far as their last jobs needed that
+	scatter   float32 // how far its nodes' draws differ by chance
+	poverty   float32 // how little of their ranges the nodes get that would pay for its raises, from 0 to 1
+	aim, want float32 // by this part alone, and as all parts agree
+	apart     float32 // how far those have lately differed
 	terms     terms
 }
 
-// think renews the wants of the job's nodes, and the terms of their moves.
-func (j *job) think(now clock.Time, e *Enclave) {
-	if j.began == 0 && !j.past.known { // its nodes' settings may have become known only since
-		j.begin()
-	}
-	v := j.look(now)
-	j.past.note(&v, j.want, e)
-	j.foresee(now, &v, e)
-	pulls := j.pullLevers(now, &v, e)
-	pulls[keep] *= j.restlessness(now, e)
-	if j.began == 0 && j.key != 0 && j.past.read < settlingIn { // its first readings may be of a dip
-		pulls[fall] = 0
-	}
-	if v.seen > 0 || !j.past.known && j.began != 0 {
-		j.follow(&v, &pulls)
-	}
-	j.terms = termsOf(&pulls, &v, j.past.apart, e.shortage)
+// begin starts from what the job's nodes have.
+func (j *job) begin() {
+	var has, had, needed float32
+	each := 1 / float32(len(j.members))
 	for _, n := range j.members {
-		if n.reading.fresh && v.seen > 0 && v.nodes > 1 {
-			n.followTilt(now, &v, e)
+		setting := clamp(n.part(n.Setting), leastWant, 1)
+		used := min(setting, cmp.Or(n.needed, 1))
+		if n.brief { // the next is most likely alike, and over before a cut could wait for its readings
+			setting = used
 		}
-		n.publish(&pulls)
+		has, had, needed = has+each*setting, had+each*used, needed+each*n.needed
 	}
+	j.idles, j.had, j.aim, j.demand = false, had, had, demand{before: had, high: had}
+	if j.key != 0 {
+		j.aim, j.demand = max(has, inherits*needed), demand{before: prior, high: prior}
+	}
+	j.want = j.aim
 }
 
-// restlessness is 1 while the job is young or others come and go. Watts that leave a node take a lap to return, and the level
-// would often have changed by then. It falls to 0 on a machine that stands still, so there the priorities are exact.
-func (j *job) restlessness(now clock.Time, e *Enclave) float32 {
-	return min(j.youth(now, e, 6)/2+10*e.turnover, 1)
+// isBlind reports whether the job has just been announced, and has yet to be read.
+func (j *job) isBlind() bool {
+	return j.key != 0 && !j.inherited && len(j.demand.samples) == 0 && j.beats < lastingRise
 }
 
-const signs = 20
-
-func (j *job) pullLevers(now clock.Time, v *view, e *Enclave) (pulls [levers]float32) {
-	p, f, tier := &j.past, &j.forecast, float32(water.TierOf(j.priority))
-	size := float32(math.Sqrt(float64(min(v.nodes/float32(max(e.machine.Nodes, e.nodes)), 1))))
-	shown := [signs]float32{
-		2*squash(f[q80]-f[q15], 0.1) - 1, 2*f[inStep] - 1, 3*f[ending] - 1, 2*squash(e.turnover, 0.15) - 0.5,
-		j.youth(now, e, 1) - 0.5, 2*size - 1, 1 - tier, 2*v.pinned - 1,
-		coarse(p.gap), 2*squash(p.stuck, 0.5) - 0.5, v.credit/2 - 1.5,
-		2*squash(p.shareSwing, 0.1) - 0.7, fine(v.share - j.want), clamp(float32(e.machine.Level)-tier-1, -1, 1), coarse(p.usualShare - v.share),
-		2*p.longPinned - 1, j.youth(now, e, 5) - 1, coarse(v.setting - 0.55), 2*squash(p.pinned, 0.1) - 1, 1.5*v.advanced - 0.5,
-	}
-	phase := sensed
+// think renews the wants of the job's nodes.
+func (j *job) think(now clock.Time, e *Enclave) {
+	v, unread := j.look(now), len(j.demand.samples) == 0
+	j.size, j.beats = v.nodes/float32(max(e.machine.Nodes, e.nodes)), j.beats+1
 	switch {
-	case j.key == 0 && (!j.followed || p.known && max(p.longPeak, p.longPinned) > 0.05):
-		phase = stray
-	case j.key == 0:
-		phase = idling
-	case !p.known:
-		phase = blind
+	case j.inherited && unread && (!v.seen || j.key == 0 && v.bound < j.members[0].part(j.members[0].Setting)/2): // its nodes' settings have become known only since
+		j.begin()
+	case j.key == 0 && v.seen && v.draw == 0 && v.held == 0 && unread:
+		j.idle(e)
+	case v.seen:
+		j.follow(now, &v, e)
 	}
-	for i := range pulls {
-		pulls[i] = clamp(0.5+0.625*squash(trained.Phases[phase][i]+dot(trained.Links[i][:], shown[:]), 1), 0, 1)
+	j.terms.age()
+	keeps := is(j.priority == power.Low) * min(keepPerTurnover*e.turnover+lowStock/max(j.size, 0.2)*is(j.beats < youngBeats), mostKept)
+	for _, n := range j.members {
+		want, peak := clamp(j.want+n.lead(j.want), n.lowestWant(), 1), j.demand.high*is(!j.idles)
+		n.Want, n.Peak = n.watts(want), n.watts(clamp(peak+n.lead(peak), want, 1))
+		n.Extra, n.Keeps = clamp(n.lead(j.want)/max(j.want, 0.3), -mostExtra, mostExtra), keeps
 	}
-	return pulls
 }
 
-// follow moves the want towards the mean of all parts' aims. The others' have most likely just changed as this one's has.
-func (j *job) follow(v *view, pulls *[levers]float32) {
-	f := &j.forecast
-	aim := f[q15] + 0.1*(pulls[margin]-0.5)
-	for k := range q80 {
-		aim += (f[k+1] - f[k]) * clamp(3*pulls[boldness]-float32(k), 0, 1)
+// idle keeps a node's watts while a job may well follow. Later it keeps only its part of the enclave's stock.
+func (j *job) idle(e *Enclave) {
+	switch {
+	case j.inherited || j.beats >= youngBeats:
+		j.aim = 0
+	case j.beats < idleBeats:
+		j.aim = j.had
+	default:
+		j.aim = min(j.had, e.stock())
 	}
-	aim = clamp(max(aim, f[sustained]-0.3*pulls[leeway]*pulls[leeway]), 0, 1)
-	to, pace := v.aim+aim-j.aim, pulls[fall]
-	if to > j.want {
-		pace = pulls[rise]
-	}
-	want := toward(j.want, to, pace)
-	if j.past.stuck > 1 {
-		want = max(want, v.bound()+leastClimb)
-	}
-	if p := &j.past; p.fallen > surelyFallen {
-		want = min(want, p.fallenTo+2*fallenMargin)
-	} else if p.fallen > likelyFallen {
-		want = min(want, p.fallenTo+fallenMargin+0.8*pulls[hope]*pulls[hope])
-	}
-	if j.key == 0 && v.pinned > 0.5 && j.past.pinned > 0.3 {
-		want = max(want, unannounced)
-	}
-	j.aim, j.want = aim, clamp(want, 0, 1)
+	j.idles, j.want = true, j.aim
 }
 
-func (n *Node) publish(pulls *[levers]float32) {
-	j, t := n.job, &n.traits
-	want := clamp(j.want+2*pulls[tilting]*t.tilt, n.lowestWant(), 1)
-	n.Want, n.Peak = n.watts(want), n.watts(clamp(j.forecast[q80]+t.tilt, want, 1))
-	n.Extra = clamp(t.tilt*2*pulls[hastening]/max(j.forecast[q80], 0.3), -mostTilt, mostTilt)
-	n.Keeps = pulls[keep] * is(j.priority == power.Low)
-	if j.key != 0 && j.past.known {
-		n.former = j.forecast[q55]
+// follow takes in a beat in which the job has readings.
+func (j *job) follow(now clock.Time, v *view, e *Enclave) {
+	d := &j.demand
+	if j.idles { // work has begun unannounced
+		j.idles, *d = false, demand{before: prior, high: prior}
 	}
+	j.poverty = toward(j.poverty, povertyAt(e.machine.Level, j.priority), povertyGain)
+	margin := leastMargin + min(marginScatters*j.scatter, mostScattered)
+	if j.followStage(now, v, e); j.stage.trusted > 0 {
+		d.show(j.stage.shown + margin)
+	} else {
+		if !v.straggles() {
+			j.followTilts(v)
+		}
+		d.note(v, margin, toward(smallGuess, largeGuess*(1-poorDoubt*j.poverty), ramp(j.size, 0, largeJob)))
+	}
+	j.apart = toward(j.apart, clamp(v.aim-j.aim, -mostApart, mostApart), agreement)
+	j.aim = d.aim(1-j.poverty+aboveEqual, min(v.bound, j.had))
+	if j.inherited && j.key != 0 && len(d.samples) < lastingFall { // its first readings may be of a dip
+		j.aim = max(j.aim, j.had)
+	}
+	j.want = j.aim + j.apart
+	_, needed := d.lately(lastingFall, 0)
+	for _, n := range j.members {
+		n.needed, n.brief = needed*is(j.key != 0), !j.inherited && j.beats <= lastingFall
+	}
+	if j.key == 0 && v.draw == 0 && needed < 2*leastWant { // and has ended
+		j.idles, j.inherited, *d = true, true, demand{}
+	}
+}
+
+// povertyAt returns how little the nodes get that would pay for a job's raise.
+func povertyAt(level water.Level, p power.Priority) float32 {
+	tier, own := int(level), int(water.TierOf(p))
+	switch {
+	case tier >= water.TierPeak || tier < own || own == water.TierLow:
+		return 0
+	case tier == own:
+		return ownPoverty
+	}
+	return float32(1 - level.Within(tier))
 }

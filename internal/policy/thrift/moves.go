@@ -22,67 +22,106 @@ const (
 	turn = 60 * time.Millisecond
 )
 
-// terms say which moves of a job's nodes are worth a write. A move is worth its size.
+const (
+	// A job's raise or cut must be worth so much, and as much more as is dear if it takes the last write in hand. Nothing is added from rich writes on.
+	raiseCost, raiseDear, cutCost, cutDear, rich = 0.028, 0.1, 0.035, 0.25, 5.5
+	// One node's move must be worth so many times as much.
+	alone = 3
+	// The part of a move that brings a node towards the others of its job counts evening times more. Their unevenness counts as a gap of unevenWorth times that.
+	evening, unevenWorth = 2.4, 3.7
+	// A gap that has just opened counts freshDoubt less. In a beat it comes to have lasted by lastedGain.
+	freshDoubt, lastedGain = 0.47, 0.44
+	// A raise of over this is urgent.
+	urgent = 0.2
+	// No piece of a raise is less than leastPiece of it, or than lastPiece if it takes the last write.
+	leastPiece, lastPiece = 0.24, 0.55
+	// Even in a lasting shortage, no cut of less than this takes a node's last write. The more it has in hand, the less is enough.
+	// An idle node is the thriftier, since its next job will need its writes.
+	lastCut, lastIdleCut = 0.06, 0.4
+	// A cut that leaves no write for another takes this much more of a node that is short anyway, for raises that are asked for a moment later.
+	lastSlack = 0.01
+	// A node is cut only if it could be raised again this soon.
+	refill = 12 * time.Second
+)
+
+// terms say which moves of a job's nodes are worth a write. A parallel job gains nothing from watts that only some
+// of its nodes have, so they are priced alike and move together. One moves by itself only if it is far from its share.
 type terms struct {
-	raise, cut         float32 // what a move must be worth
-	lastRaise, lastCut float32 // and how much more, if it takes the node's last write
-	plenty             float32 // the writes in hand from which nothing of that is added
-	reserve            float32 // the writes that a cut counts as spent already, so that the node can soon rise again
-	crumb              float32 // the least part of a raise that is made while the rest is missing
-	// A parallel job gains nothing from watts that only some of its nodes have. So the part of a move
-	// that brings a node towards the mean setting of its peers counts evening times more.
-	evening, peers float32
+	setting    float32 // its nodes' mean
+	gap        float32 // how far their shares are above that, counting less while that is new
+	lasted     float32 // a running mean of gap
+	uneven     float32 // how far their gaps differ
+	raise, cut float32 // what a move must be worth
 }
 
-// farApart is a gap between a job's shares and its settings that may not last.
-const farApart = 0.1
+// age is called on each beat.
+func (t *terms) age() { t.lasted = toward(t.lasted, t.gap, lastedGain) }
 
-// termsOf lets no move wait for long, so that priorities hold. apart and shortage are as in past and Enclave.
-func termsOf(pulls *[levers]float32, v *view, apart, shortage float32) terms {
-	const slight = 0.03
-	cost := func(x float32) float32 { return leastCost + 0.4*x*x*x }
-	t := terms{
-		raise: cost(pulls[raiseCost]), cut: cost(pulls[cutCost]), lastRaise: cost(pulls[lastRaise]), lastCut: cost(pulls[lastCut]), plenty: 2.5 + 3.5*pulls[saving],
-		reserve: 1.5 * pulls[reserve], crumb: 0.9 * pulls[crumb], evening: 8 * pulls[evening] * pulls[evening], peers: v.setting,
+// Weigh must follow each change of the nodes' Settings or Shares, before their moves are judged.
+func (e *Enclave) Weigh(now clock.Time) {
+	for _, j := range e.jobs {
+		t, each, credit := terms{lasted: j.terms.lasted}, 1/float32(len(j.members)), float32(0)
+		for _, n := range j.members {
+			t.setting, t.gap, credit = t.setting+each*n.part(n.Setting), t.gap+each*n.gap(), credit+each*n.Budget.wealth(now)
+		}
+		for _, n := range j.members {
+			t.uneven += each * unevenWorth * abs(n.gap()-t.gap)
+		}
+		t.gap = toward(t.gap, clamp(t.lasted, min(t.gap, 0), max(t.gap, 0)), freshDoubt)
+		dear := dearth(max(credit, 1), rich)
+		t.raise = raiseCost + raiseDear*dear
+		// A lasting shortage makes cuts free, so that priorities hold.
+		t.cut = cutCost*(1-ramp(e.shortage, 0.2, 0.7)) + cutDear*dear*(1-ramp(e.shortage, 0.4, 0.6))
+		j.terms = t
 	}
-	if apart > 1.5 {
-		t.raise = min(t.raise, slight)
-	}
-	if shortage > 0.2+0.6*pulls[patience] {
-		t.cut = leastCost * is(shortage < 0.9) // in the end, one node's margin may need a watt or two from each of the others
-	}
-	return t
 }
 
 // WorthRaise reports whether a raise to some setting is worth a write now.
 func (n *Node) WorthRaise(now clock.Time, to power.Watts) bool {
-	if n.part(to)-n.part(n.Setting) < leastCost {
+	t, from, credit := &n.job.terms, n.part(n.Setting), n.Budget.wealth(now)
+	size := n.part(to) - from
+	switch {
+	case size < leastCost || credit < 1:
+		return false
+	case n.job.isBlind() && size < urgent: // its first readings will most likely call for another
+		return false
+	case !n.hasMargin(from) && n.hasMargin(n.part(to)):
+		return true
+	case n.Setting >= max(n.Peak, n.Want) && credit < plenty: // or an idle machine would spend its writes on spare watts
 		return false
 	}
-	from, wanted, cost := n.part(n.Setting), n.part(min(max(n.Want, n.Setting), to)), n.job.terms.raise
-	if !n.hasMargin(from) && n.hasMargin(n.part(to)) {
-		cost = 0
-	}
-	credit := n.Budget.wealth(now)
-	if cost > 0 && n.Setting >= max(n.Peak, n.Want) && credit < plenty { // or an idle machine would spend its writes on spare watts
-		return false
-	}
-	return n.affords(wanted-from+spareWorth*(n.part(to)-wanted)+n.job.terms.evening*clamp(-n.ahead(), 0, n.part(to)-from), cost, n.job.terms.lastRaise, credit, 0)
+	wanted := n.part(min(max(n.Want, n.Setting), to)) - from
+	worth := toward(wanted, size, spareWorth) + evening*clamp(-n.ahead(), 0, size)
+	return worth >= t.raise*alone || max(t.gap, t.uneven)*worth/size >= t.raise && size > t.raise/3
 }
 
-// IsCrumb reports whether a raise to some setting leaves the node too far under its Share to be made yet. Its last write must bring most of the way.
+// IsUrgent reports whether the node's raise should go before others, since it is large or holds up a whole job.
+func (n *Node) IsUrgent() bool { return n.gap()+max(-n.ahead(), 0) > urgent }
+
+func (n *Node) gap() float32 { return n.part(n.Share) - n.part(n.Setting) }
+
+// IsCrumb reports whether a raise to some setting leaves the node too far under its Share to be made yet.
 func (n *Node) IsCrumb(now clock.Time, to power.Watts) bool {
-	from := n.part(n.Setting)
-	return n.part(to)-from < max(n.job.terms.crumb, 0.8*dearth(max(n.Budget.wealth(now)-0.5, 1), plenty))*min(n.part(n.Share)-from, 0.4)
+	from, dear := n.part(n.Setting), dearth(max(n.Budget.wealth(now)-0.5, 1), plenty)
+	return n.part(to)-from < max(leastPiece, lastPiece*dear)*min(n.part(min(n.Share, n.Stage()))-from, toward(0.4, 1, dear))
 }
 
 // Cut returns the watts that the node should give up, if another waits for them. It is 0 if that is not worth a write now.
-func (n *Node) Cut(now clock.Time) power.Watts {
+// The wait lets the largest cuts go first, and the others only if watts are still short.
+func (n *Node) Cut(now clock.Time) (watts power.Watts, wait time.Duration) {
 	t, size := &n.job.terms, n.part(n.Setting)-n.part(n.Share)
-	if n.Share >= n.Setting || !n.affords(size+t.evening*clamp(n.ahead(), 0, size), t.cut, t.lastCut, n.Budget.wealth(now), t.reserve) {
-		return 0
+	if n.Share >= n.Setting || n.Budget.wealth(now) < 1 || !n.Budget.Affords(now.Add(refill), 2) {
+		return 0, 0
 	}
-	return power.Watts(math.Ceil(float64(max(size, leastCost) * float32(n.span.Span()))))
+	worth := (size + evening*clamp(n.ahead(), 0, size)) / alone
+	if size > t.cut/3 {
+		worth = max(worth, -t.gap, t.uneven)
+	}
+	if worth < t.cut || size < toward(lastCut, lastIdleCut, is(n.job.idles))*dearth(n.Budget.wealth(now), plenty) {
+		return 0, 0
+	}
+	size += lastSlack * is(n.Share < n.Want) * dearth(max(n.Budget.wealth(now)-1, 1), plenty)
+	return power.Watts(math.Ceil(float64(max(size, leastCost) * float32(n.span.Span())))), cutWait(float64(max(worth, size/4)))
 }
 
 // LeastForced returns the least that a forced cut should take. A meter or a ramp brings small cuts all the
@@ -91,11 +130,7 @@ func (n *Node) LeastForced(now clock.Time) power.Watts {
 	return power.Watts((0.02 + 0.13*dearth(max(n.Budget.wealth(now), 1), plenty)) * float32(n.span.Span()))
 }
 
-func (n *Node) ahead() float32 { return n.part(n.Setting) - n.job.terms.peers*(1+n.Extra) }
-
-func (n *Node) affords(worth, cost, last, credit, reserve float32) bool {
-	return credit >= 1 && worth >= cost+last*dearth(credit-reserve, n.job.terms.plenty)
-}
+func (n *Node) ahead() float32 { return n.part(n.Setting) - n.job.terms.setting*(1+n.Extra) }
 
 // dearth is 0 with plenty of writes in hand, and 1 with one.
 func dearth(credit, plenty float32) float32 {
@@ -103,7 +138,6 @@ func dearth(credit, plenty float32) float32 {
 	return lacking * lacking
 }
 
-// CutWait returns how long a cut of some size should wait. So the largest go first, and the others only if watts are still short.
-func CutWait(size float64) time.Duration {
+func cutWait(size float64) time.Duration {
 	return Deliberation + time.Duration(max(-math.Log2(size), 0)*float64(turn))
 }

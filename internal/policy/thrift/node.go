@@ -21,16 +21,19 @@ type Node struct {
 	Budget         Budget
 
 	job     *job
+	scouts  bool // see stages.go
 	span    datasheet.Range
 	window  time.Duration // of its sensor
 	lap     time.Duration // from a move to the reading that shows it, or between two writes if that is longer
-	joined  clock.Time    // its job
+	joined  clock.Time    // its job; 0 if that was under another manager
 	taken   clock.Time    // its newest reading, on the device's clock
 	reading reading
-	traits  traits
 
-	former  float32 // the demand of its last job
-	resting float32 // the watts that its sensor reads while it idles; 0 until that is known
+	tilt, heeded float32 // by what part of all its watts it needs more than its job's other nodes, and on how many readings that rests
+	needed       float32 // lately, by its newest announced job that has been read
+	bounded      float32 // its newest reading, under any job
+	brief        bool    // that was too short for a lasting fall
+	resting      float32 // the watts that its sensor reads while it idles; 0 until that is known
 }
 
 type reading struct {
@@ -39,15 +42,11 @@ type reading struct {
 	until         clock.Time // when it is out of date; 0 if there is none
 }
 
-// traits say how a node differs from the others of its job.
-type traits struct {
-	tilt, doubt   float32 // how much more it needs, and how wrong that may be
-	lead, oftener float32 // how much more it has lately drawn, and been pinned
-	top, bottom   float32 // its recent readings' extremes
+// Claim takes the setting that another manager has left. Until the next beat the node wants that, or more if its job is pinned there.
+// A want that sagged for a second would have the other nodes take back the cuts that are settling for it.
+func (n *Node) Claim(setting power.Watts, pinned bool) {
+	n.Setting, n.Want = setting, max(n.Want, setting, n.watts(prior*is(pinned && !n.isJobless())))
 }
-
-// Claim takes the setting that another manager has left. The node wants that until it has been read.
-func (n *Node) Claim(setting power.Watts) { n.Setting, n.Want = setting, max(n.Want, setting) }
 
 // Hear takes in a report. A reading from before the node's job says nothing of that job.
 func (n *Node) Hear(now clock.Time, r *wire.Report) {
@@ -57,13 +56,23 @@ func (n *Node) Hear(now clock.Time, r *wire.Report) {
 	case r.SensorFailed:
 		n.take(now, reading{draw: n.part(r.Want), bound: 1})
 	case float32(s.Unsteady) > clearly*float32(n.span.Span()): // a write has landed within its window
-	case *s != wire.Sensed{} && taken != n.taken && now.Add(-s.Age-n.window) >= n.joined:
+	case *s != wire.Sensed{} && taken != n.taken && (n.joined == 0 || now.Add(-s.Age-n.window) >= n.joined):
 		read := reading{draw: n.part(s.Draw), bound: clamp(n.part(s.Bound), 0, 1), pinned: s.AtBound}
+		n.seeThroughCut(&read)
 		if n.taken = taken; n.isJobless() {
 			n.watchForWork(&read, float32(r.Draw), float32(s.Error))
 		}
 		n.take(now, read)
 	}
+}
+
+// seeThroughCut frees a reading that lies between the node's old setting and its new one. The agent takes that for a device on its way down.
+// But the next reading would then be lower, and one such reading lowers no want. If it is the demand, it saves a guess.
+func (n *Node) seeThroughCut(r *reading) {
+	if r.pinned && r.draw > n.part(n.Setting)+clearly && r.bound < n.bounded-clearly/2 {
+		r.pinned, r.bound = false, n.bounded
+	}
+	n.bounded = r.bound
 }
 
 // watchForWork tells an idle node from one that an unannounced job holds at its bound. Under leastWant the sensor's bias could hide that,
@@ -82,12 +91,8 @@ func (n *Node) watchForWork(r *reading, plain, noise float32) {
 }
 
 func (n *Node) take(now clock.Time, r reading) {
-	t := &n.traits
 	r.draw, r.fresh, r.until = clamp(r.draw, 0, r.bound), true, now.Add(2*n.lap)
-	if n.reading.until == 0 {
-		t.top, t.bottom = r.draw, r.draw
-	}
-	n.reading, t.top, t.bottom = r, max(toward(t.top, r.draw, 0.06), r.draw), min(toward(t.bottom, r.draw, 0.06), r.draw)
+	n.reading = r
 }
 
 func (n *Node) isJobless() bool { return n.job == nil || n.job.key == 0 }

@@ -45,7 +45,7 @@ func TestAnyBudgetSavesUpForACut(t *testing.T) {
 		r := newRig(perMinute, 2500)
 		r.run(5*time.Minute, 1500)
 		n := &r.nodes[0]
-		if n.Setting, n.Share = 3000, 1500; n.Cut(r.now) == 0 {
+		if n.Setting, n.Share = 3000, 1500; !r.cuts(n) {
 			t.Errorf("%d writes a minute never allow one", perMinute)
 		}
 	}
@@ -80,7 +80,7 @@ func newRig(perMinute uint32, setting power.Watts) *rig {
 	}
 	r.start(7)
 	for i := range r.nodes {
-		r.nodes[i].Claim(setting)
+		r.nodes[i].Claim(setting, false)
 	}
 	return r
 }
@@ -200,5 +200,42 @@ func TestALowJobKeepsPartOfAShareOnlyWhileItIsYoung(t *testing.T) {
 	young := r.nodes[0].Keeps
 	if r.run(20*time.Minute, 3000); young < 0.15 || r.nodes[0].Keeps > 0.005 {
 		t.Errorf("it keeps %.3f, and later %.3f", young, r.nodes[0].Keeps)
+	}
+}
+
+func (r *rig) cuts(n *Node) bool {
+	r.Weigh(r.now)
+	watts, _ := n.Cut(r.now)
+	return watts > 0
+}
+
+func TestAnIdleNodeKeepsAStockForItsNextJobAndThenGivesThatUp(t *testing.T) {
+	r := newRig(6, 2600)
+	r.run(time.Minute, 2500)
+	r.members[0].Job = 0
+	regroup(&r.Enclave, r.now, r.nodes, r.members)
+	r.run(20*time.Second, 1200)
+	stock := r.nodes[0].Want
+	if r.run(2*time.Minute, 1200); stock < 1500 || stock > 1700 || r.nodes[0].Want > 1260 {
+		t.Errorf("it keeps %v, and later %v", stock, r.nodes[0].Want)
+	}
+}
+
+// A circuit holds one node of a light job at its share.
+func TestANodeAtItsShareIsNoStraggler(t *testing.T) {
+	r := newRig(6, 2900)
+	for range 20 {
+		r.now = r.now.Add(time.Second)
+		for i := range r.nodes {
+			n, sensed := &r.nodes[i], wire.Sensed{Draw: 1800, Bound: 2900}
+			if n.Share = n.Want; i == 0 {
+				n.Setting, n.Share, sensed = 1300, 1300, wire.Sensed{Draw: 1300, Bound: 1300, AtBound: true}
+			}
+			n.Hear(r.now, &wire.Report{Clock: r.now, Draw: sensed.Draw, Sensed: sensed})
+		}
+		r.Update(r.now, Machine{Level: 2.5, Nodes: 100})
+	}
+	if want := r.nodes[1].Want; want > 2400 {
+		t.Errorf("it wants %v", want)
 	}
 }

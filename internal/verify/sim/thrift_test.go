@@ -230,3 +230,30 @@ events: [{at: `+at+`, do: set_cap, cap: 265kW, expect: ok}]`)
 		}
 	}
 }
+
+// These are the scripts of the same names in faults/sharing, with redfish- before them, and a job whose demand falls for good.
+func TestBudgetedNodesGetTheirWattsInTime(t *testing.T) {
+	const low = `{id: low, nodes: "n[0049-0064]", power: 3.1kW, priority: low}`
+	for name, c := range map[string]struct{ machine, jobs string }{
+		"breaks-reuse":               {"nodes: 64, cap: 141kW, managers: 1", low + `, {id: pinned, nodes: "n[0001-0048]", power: 2220}`},
+		"one-guess-for-a-pinned-job": {"nodes: 64, cap: 141kW, managers: 1", low + `, {id: pinned, nodes: "n[0001-0048]", power: 2500}`},
+		"raise-comes-in-pieces": {"nodes: 256, cap: 493357, managers: 2", `{id: late, nodes: "n[0001-0008]", start: 14240ms, power: 2964, announce: false},
+			{id: low, nodes: "n[0097-0256]", power: 3100, priority: low}`},
+		"waits-hide-a-small-job": {"nodes: 256, cap: 640kW, managers: 2", `{id: before, nodes: "n[0061-0064]", end: 20s, power: 3000, priority: low},
+			{id: light, nodes: "n[0065-0072]", end: 20s, power: 1700}, {id: fill, nodes: "n[0001-0060,0073-0256]", power: 3000},
+			{id: solver, nodes: "n[0061-0072]", start: 21s, priority: high, power: 3050, spread: 0.05, noise: 0.04, sync: 250ms, wait: 1500}`},
+		"a lasting fall": {"nodes: 64, cap: 140kW, managers: 1", `{id: falls, nodes: "n[0001-0024]", power: [[0s, 3kW], [30s, 1.5kW]]}, {id: rest, nodes: "n[0025-0064]", power: 3.1kW}`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			day := parse(t, fmt.Sprintf("duration: 60s\nmachine: {%s, enclave_size: 64, roots: 3, nodes_per_process: 8, device: redfish}\njobs: [%s]", c.machine, c.jobs))
+			record, _, err := Play(day, 1, nil)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if report, err := audit.Judge(record); err != nil || !report.OK || report.Scores.WornNodes != 0 {
+				t.Errorf("%+v, %v", report, err)
+			}
+		})
+	}
+}
