@@ -1,5 +1,7 @@
 # Why did the planner of writes lose to an equal split?
 
+[Plain rules](plain-rules-for-writes.md) have since replaced this planner.
+
 Not for the reason that we had guessed. A job's parts do drift apart, but moving them together gains nothing. What helped most was to stop cutting low jobs to their floors while jobs come and go.
 The gain is 3 to 6% of the loss. We still lose 1.13 to 1.19 times as much as the best rival, against a target of 0.95. **On another author's workloads we still lose more than an equal split,** and `reuse` breaks about as often as before. All figures are simulated, one run a file.
 

@@ -1,6 +1,6 @@
 # Can a trained planner spend a device's few writes better?
 
-[A later entry](planning-writes-again.md) refutes the guess at the end of this one, and has the present planner.
+[A later entry](planning-writes-again.md) refutes the guess at the end of this one.
 
 It breaks `reuse` less often on generated workloads, though not under faults, and it does not save work. Against [the rules that it replaced](budgets-of-writes.md) it misplaces a little less, loses as much on the usual mixes, and loses more where jobs turn over quickly and on workloads by another author.
 We kept it for the promise and for the metered day. The target of 0.95 times the best rival's loss is missed by far. All figures are simulated, one run a file.

@@ -257,3 +257,23 @@ func TestBudgetedNodesGetTheirWattsInTime(t *testing.T) {
 		})
 	}
 }
+
+// The idle nodes are being cut for the large job when their own job starts. They hold their watts until that has settled.
+func TestANodeTakesBackItsOwnCutThoughOthersWaitForRoom(t *testing.T) {
+	t.Parallel()
+	day := parse(t, `
+duration: 12s
+machine: {nodes: 64, cap: 134kW, enclave_size: 64, roots: 3, managers: 1, nodes_per_process: 16, device: redfish}
+jobs:
+  - {id: large, nodes: "n[0001-0032]", power: 3.1kW, priority: low}
+  - {id: light, nodes: "n[0033-0040]", power: 1.5kW, start: 4.5s}`)
+	record, _, err := Play(day, 1, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, node := range day.Jobs[1].Nodes {
+		if rows := record.Settings.Rows[node-1]; rows[len(rows)-1].Cap < 1500 {
+			t.Fatalf("node %d ends at %d W", node, rows[len(rows)-1].Cap)
+		}
+	}
+}

@@ -12,5 +12,3 @@ So a second device got its test's 237 W as soon as its agent had caught it, out 
 **Cost.** Where there is no room for both, the second test begins about 5 s later, and so does one after a takeover.
 
 **Test.** `TestANewQuarantinesTestBorrowsNoOtherReserve`.
-
-**Still open.** Devices with `writes_per_min` are raised by `raiseBudgeted`, which does not wait yet.

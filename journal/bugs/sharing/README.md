@@ -69,3 +69,7 @@
 - [A slightly lower offer withdrew every raise that was still landing](raises-withdrawn-in-flight.md)
 - [A takeover or a short cut cost nodes in spanning circuits their watts](stuck-watts-and-parts-wants.md)
 - [A lone job on slow nodes lost its watts each time that it got them](tightness-flickers.md)
+- [On `redfish`, one guess at a pinned job was too high or too low](redfish-one-guess.md)
+- [On `redfish`, waits at barriers hid a small job's hunger](redfish-waits-hide-a-job.md)
+- [On `redfish`, a small job's raise came in pieces over 33 s](redfish-raise-in-pieces.md)
+- [On `redfish`, a node could not take back its own cut](redfish-own-cut-not-taken-back.md)

@@ -1,0 +1,76 @@
+# Why did a BMC lose to an equal split, and can plain rules do better?
+
+The work was lost where a parallel job started on nodes with unequal settings. It ran at the pace of the lowest for 10 to 20 s, and the [trained planner](planning-writes-again.md) took the others' waits for a low demand.
+Plain rules have replaced both networks and their trainer. They lose less on machines with a scheduler and on workloads that neither was made for, and **more on the public shapes.** All figures are simulated, one run a file.
+
+## The result
+
+RESULT
+
+## Where the work went
+
+These are 8 days of 640 nodes, under the planner.
+
+| Work lost, points | Equal split | The planner |
+|---|---|---|
+| The large job that starts on other jobs' nodes | 2.65 | 6.81 |
+| The large job that is there from the start | 2.25 | 2.23 |
+| All the others | 8.86 | 9.03 |
+
+In one trace that job's settings were 26 to 95% of the range. Its mean draw was low, so it was cut from 70% to 49%, and never came back.
+The score does not weigh priorities, and one job's gain offsets no other's loss. So serving a `high` job from `normal` ones costs about twice what it gains, and only a `low` job's watts come free.
+
+A model of the devices and the tree ran the product's own package at 300 files a second on six cores. It also said where the watts were, on 60 days, as percentages of the headroom:
+
+| | Unused | In transit | On idle nodes | Unused in a dip | Above a job's slowest node |
+|---|---|---|---|---|---|
+| Equal split | 0 | 0 | 4.2 | 6.2 | 3.1 |
+| The first rules | 0.3 | 0.6 | 4.2 | 6.1 | 6.3 |
+
+So transit costs little: a node may draw its old setting until its cut has settled, and only the raise's 2 s are lost. What costs is that the watts come 10 s late, to a job that needs them on every node.
+
+## What each rule gains
+
+These are changes of the mean work lost in the model, each by itself, at the time that it was tried. A difference under 0.05 is noise. *Pools* are 300 machines with a scheduler and jobs of 8 s to minutes, and *queues* are 400 to 600 whose jobs keep their sets of nodes.
+
+| Rule | Gain |
+|---|---|
+| A low job keeps a part of a normal share under turnover | Days 3.7 |
+| An idle node keeps a stock, of 2.5% of its enclave's ranges in all | Pools 0.57, days 0.3 |
+| A want stays as near to an equal share as the job's usual needs allow | Queues 0.4, with a smaller first guess |
+| Large raises, and those of stragglers, get settled watts first | Days 0.4 |
+| A young low job keeps 3.5% of the machine's ranges | Days 0.4, mixes 0.2 |
+| Nodes that wait least get more | Mixes 0.4, queues 0.3 |
+| A new job wants what its nodes' last jobs needed | Days 0.16 |
+| Raising in stages | 5 of 15 pinned jobs broke `reuse`, and then none. It costs 0.1 to 0.3 |
+
+Stages first cost 0.36 on pools, since a scout in a parallel job only waits longer. So they are now for a large job whose nodes are all pinned at every reading. Nor is there time for them unless they begin with its first readings.
+
+## What failed
+
+| Idea | What happened |
+|---|---|
+| Every young low job keeps 60% of a share | The search loved it: shapes 0.9. It overrides priorities for a minute, and so breaks `reuse` by construction |
+| Wait 13 s for a fall, and hold idle watts for 30 s | Pools 0.2 to 0.4. No workload had a large job that falls or ends for good beside a hungry one, and both break `reuse` there. Such files were added |
+| A floor under every node's want, by the turnover | Nothing, once low jobs kept their part |
+| Margins for trends, memory of bursts, a guess from like jobs, and a test of waits by their scatter | 0.05 or less each |
+| Wait longer for a raise's room, so that it takes one write | 0.2 worse on pools for 1.25 s. Keeping a write in hand after a raise changed nothing |
+| The planner with the stock, the keeping, the urgent raises and bold guesses for small jobs | The best on the files that we tuned on: a cost of 12.9 against the rules' 13.4. On 200 of the held-out kind it lost 10.74, the plain planner 10.66, the rules 10.13 and an equal split 11.2. That chose the rules. It was a trial outside the tree |
+
+About 60 constants were searched by paired random steps, on 1,500 files with a price on breaks. The optimum is flat, and the last ones were set by hand, for the scripts. The model, the search and the generators are not kept.
+The model loses 0.3 to 1.0 less than the simulator, and knows no takeover, circuit or meter.
+
+## What stands in the way
+
+| The rules are told, in the model | Days | Queues | Mixes |
+|---|---|---|---|
+| Nothing | 14.6 | 10.4 | 9.3 |
+| Each pinned job's true demand | 14.7 | 10.2 | 9.1 |
+| Each node's true difference from its job | 14.3 | 10.2 | 8.0 |
+| Nothing, but have 30 writes a minute | 14.2 | 9.9 | 8.9 |
+| All three | 13.8 | 9.1 | 7.4 |
+| An equal split | 13.4 | 13.8 | 14.2 |
+
+Under the days' turnover even all three lose to an equal split, which breaks `reuse` in 57 of those 60. Only notice of a job's start, 10 s ahead, would change that.
+In the first minute a node has six writes, and most of the remaining breaks for small jobs are of nodes, or donors, that have spent them.
+The shapes lose where a large job is pinned on only some of its nodes, or many small ones at once. Those get one bold guess and no scouts, and the planner guessed them better.
