@@ -65,6 +65,7 @@ day; [docs/performance.md](../docs/performance.md) has the current ones.
 | | [budgets-of-writes](budgets-of-writes.md) | How do managers keep to a device's budget of writes? |
 | | [planning-writes](planning-writes.md) | Can a trained planner spend those writes better? |
 | | [planning-writes-again](planning-writes-again.md) | Where does that planner lose its work? |
+| | [plain-rules-for-writes](plain-rules-for-writes.md) | Why did it lose to an equal split, and can plain rules do better? |
 | | [slow-climbs](slow-climbs.md) | Why did jobs on slow devices rise too late? |
 | | [trained-policy](trained-policy.md) | Should one trained policy replace the estimator? |
 | | [trained-policy-losses](trained-policy-losses.md) | Where does the trained policy still lose, and what mends that? |

@@ -5,7 +5,22 @@ Plain rules have replaced both networks and their trainer. They lose less on mac
 
 ## The result
 
-RESULT
+Nothing was tuned on these seeds. Cells give the mean loss, and in brackets the files that broke `reuse`. No node wore, and no other promise broke.
+
+| `redfish` | Equal split | The planner | The rules |
+|---|---|---|---|
+| 30 held-out machines, work lost | 10.28 | 11.04 (5) | 10.70 (1) |
+| 6 days of 640 nodes | 13.07 | 16.73 (1) | 15.40 (3) |
+| 20 pools | 13.91 | 14.99 (2) | 14.49 (5) |
+| 12 days of 192 nodes, some slowed and some with no parallel job | 11.42 | 11.79 (1) | 11.69 (1) |
+| 30 queues | 12.55 | 11.01 (1) | 11.15 (0) |
+| 18 public mixes | 13.67 | 8.83 (0) | 8.58 (0) |
+| 33 public shapes, misplaced | 6.29 | 5.73 (8) | **6.45** (8) |
+| 32 variants of the scripts | 14.87 | 17.84 (22) | 13.01 (3) |
+| 5 metered campuses of 1,024 nodes | not run | 21.34 (2) | 21.36 (2) |
+
+**The target of 0.95 of an equal split's loss is missed:** the held-out machines give 1.04, where the planner gave 1.07. The earlier 15 unseen machines are lost, so these come from a generator of applications under a scheduler, by the rules' own author.
+It was written before any tuning. Other seeds of it were scored twice, which led to the pools and chose between two designs. Behind a meter nothing was gained.
 
 ## Where the work went
 
