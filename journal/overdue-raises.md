@@ -1,7 +1,7 @@
 # Why do the slowest starts on slow devices take 13 s?
 
 Mostly because their raises were passed by newer and larger ones. Raises that have waited for one handover now go first, in all enclaves.
-That takes `start_ms` at p99 on `bmc-day` from about 14 s to under 10. **The target of 8 s is missed.** Figures are simulated, once a file, unless they say otherwise.
+In the simulator that takes 3 to 5 s off `start_ms` at p99 on `bmc-day`. On real processes it beat 0.6.0 in only one run of three. **The target of 8 s is missed.** Figures are simulated, once a file, unless they say otherwise.
 
 ## The limit
 
@@ -70,6 +70,28 @@ Six days of 1,920 nodes, which were tuned on. Rows with † also have a stride.
 | The scenario of `noisy-small-step-earns-leaps` at 8 phases: `owed_pct`, of 5.5 allowed | 4.1 | **4.5** |
 
 The last row is a cost: a needless leap is now served as promptly as any other raise. The leader also makes about two fifths more log entries, 20 a second against 14 at 1,920 nodes.
+
+## On fresh seeds
+
+These are `bmc-day`s of seeds 28101 to 28103. The real runs alternated, each on 7 or 8 cores of a busy machine. 0.6.0 also has other weights.
+
+| | `start_ms` p50 | p99 | `misplaced_pct` | Changes a second |
+|---|---|---|---|---|
+| Simulated, before | 3,130, 3,240, 3,270 | 13,610, 16,920, 14,740 | 5.20, 5.26, 5.09 | |
+| Simulated, now | 2,950, 3,100, 3,030 | 10,110, 13,900, 9,850 | 5.26, 5.30, 5.14 | |
+| Real, 0.6.0 | 3,200, 3,220, 3,250 | 13,940, 13,940, 12,500 | 5.21, 5.36, 5.16 | 5,638, 6,003, 5,456 |
+| Real, now | 2,960, 3,070, 2,910 | 9,820, **15,650**, **13,610** | **5.43**, 5.33, **5.22** | 4,972, 4,743, 4,621 |
+
+No run broke a promise or lost a lease. In the second day, simulated, the slowest jobs had shares 100 to 250 W under their ideals for 15 s, and offers 30 to 100 W under those.
+Such a job passes the score's 95% only when its ideal happens to dip, so the p99 is unsteady. The third day's gap between the simulator and real processes was not traced.
+Ages that a wavering share cannot dilute changed nothing there, and one patience for slight raises too made it worse.
+
+## Other slow waits
+
+- **`gpu` behind a meter.** In one `metered-day`, five of the six waits over 60 s were on `gpu`, while the meter was frozen or the cap cut. Their shares were 580 to 960 W under the ideal, and the offers within 4% of them.
+  The score's ideal includes the meter's margin, so no quicker handover would end these waits.
+- **Floors of all 9,600 `bmc` nodes.** In the simulator the last is acknowledged 4.5 s after a raise and 4.1 s after a lowering, and nine tenths after 4.0 and 2.0 s. The limits are 3.1 and 1.55 s.
+  The 10 to 12 s that were seen on real processes were not reproduced, and the wait for sensors before "enforced" was not timed.
 
 ## What lost
 
