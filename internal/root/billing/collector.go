@@ -79,6 +79,8 @@ type account struct {
 	due       clock.Time
 	listed    int64 // the run's Stale when it was last put among the unsaved
 	place     int   // in the rota
+
+	crumbs float64 // the joules that its counts have rounded away, which the next one gets
 }
 
 // question is for one region that is owed.
@@ -93,7 +95,7 @@ type question struct {
 	attested Period // the run's, when it was first asked
 
 	portions []portion // nil unless the run shares some of it
-	crumbs   float64   // the joules that scaling has rounded away
+	crumbs   *float64  // the account's, if it has portions and is to be counted
 }
 
 type answer struct {
@@ -214,7 +216,7 @@ func (q *question) take(now clock.Time, paid *payment) {
 	if i < 0 {
 		i, q.answers = len(q.answers), append(q.answers, answer{Region: paid.Region})
 	}
-	sum, tally := &q.answers[i], paid.rounded(&q.crumbs)
+	sum, tally := &q.answers[i], paid.rounded(cmp.Or(q.crumbs, new(float64)))
 	sum.Nodes, sum.known, sum.shared = sum.Nodes.Union(paid.Nodes), append(sum.known, paid.known...), sum.shared+paid.shared
 	sum.tally.Join(&tally)
 	q.joinPortions()

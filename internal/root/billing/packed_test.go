@@ -148,3 +148,11 @@ func BenchmarkPackedNodes(b *testing.B) {
 		}
 	}
 }
+
+func TestATinyShareIsNotRoundedAwayAtEachCount(t *testing.T) {
+	w := newWorld(t)
+	large, tiny := w.startSharing("large", Stake{CPUs: 9999}), w.startSharing("tiny", Stake{CPUs: 1})
+	w.pass(100_000) // 150 kJ, of which each count gives it 0.3 J
+	w.endAll(large, tiny)
+	w.wantBill(tiny, 15, 100_000, 0)
+}

@@ -147,10 +147,16 @@ func (c *Collector) plan(a *account, owed regions) regions {
 			waiting.add(part.Nodes)
 			gap := c.book.checkpointGap()
 			inner := region.From < part.From && part.Until < region.Until && part.From%gap == 0 && part.Until%gap == 0
-			a.questions = append(a.questions, c.questionFor(r, part, inner))
+			a.open(c.questionFor(r, part, inner))
 		}
 	}
 	return owed
+}
+
+func (a *account) open(q *question) {
+	if a.questions = append(a.questions, q); q.portions != nil {
+		q.crumbs = &a.crumbs
+	}
 }
 
 // questionFor opens one about a part of a run. An inner part has more of the run on both sides.

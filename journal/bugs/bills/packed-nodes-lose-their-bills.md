@@ -12,4 +12,4 @@
 
 **Cost.** The leader keeps up to 200,000 answers. On a node with over eight sharers, a job's peak is the highest mean between two counts.
 
-**Since.** Such bills still lagged by a minute, and at 512 jobs a node never came. Outlines ended that: `TestAJobAmong512CostsAboutWhatOneAmong16Does`.
+**Since.** Such bills still lagged by a minute, and at 512 jobs a node never came. [Outlines](../../packed-nodes.md) ended that: `TestAJobAmong512CostsAboutWhatOneAmong16Does`.
