@@ -6,20 +6,20 @@
 
 ## The time line
 
-These are single requests, timed at the leader, in ms. The two on the right came before the new parser, and had two parts where there are now three.
+These are single requests, timed at the leader, in ms. The two on the right came before the new parser, and had two parts where there are now about three.
 
 | Phase | Before | Larger parts | The same, while garbage is collected |
 |---|---|---|---|
 | Sending, screening and parsing the body | 35 | 39 | 53 |
 | Its id, and counting its hostlists twice | 17 | 13 | 10 |
 | Reading it against the state | 23 | 10 | 12 |
-| Applying the parts | 146 | 35 | 85 |
-| Their encoding and commits, and the loop's turns between them | 150 | 20 | 29 |
+| Applying the parts | 158 | 35 | 85 |
+| Their encoding and commits, and the loop's turns between them | 138 | 20 | 29 |
 | The rest of the list, and the answer | 16 | 11 | 37 |
 | In all | 387 | 128 | 226 |
 
-The list was twelve parts in series. Each had a commit and cleared a megabyte, and the three roots' work on one part competed with their books' on the one before.
-I had expected the commits to be most of the wait. They took 3 to 7 ms each, and the rest was waiting for cores and memory.
+The list was twelve parts in series. Each had a commit and cleared a megabyte.
+I had expected the commits to be most of the wait. They took about 5 ms each, so under half of that row.
 
 ## Changes
 
