@@ -151,6 +151,8 @@ day; [docs/performance.md](../docs/performance.md) has the current ones.
 | | [bills-on-the-loop](bills-on-the-loop.md) | What bills cost the leases' loop |
 | | [the-books-desk](the-books-desk.md) | How do bills leave that loop, when dates can end a job? |
 | | [late-bills](late-bills.md) | How do bills stay right when news is late, or the book is full? |
+| | [packed-nodes](packed-nodes.md) | How does a bill cost the same on a node with 512 jobs? |
+| | [first-list](first-list.md) | Where a first list's time goes |
 | | [flooded-snapshots](flooded-snapshots.md) | What a flooded book costs in snapshots |
 | | [draws-past](draws-past.md) | How are the draw and ended jobs kept and found? |
 | | [live-page](live-page.md) | How are 9,600 nodes shown? |

@@ -29,7 +29,8 @@ const (
 type Abridgement struct {
 	Part bool     `cbor:",omitempty"` // the request only starts the jobs of its lines, or ends those in Over
 	Over []string `cbor:",omitempty" format:"6"`
-	Kept []string `cbor:",omitempty"` // jobs that have the nodes of their lines, or have been given them by a part
+	Of   string   `cbor:",omitempty" format:"7"` // in a part, the ID of its list
+	Kept []string `cbor:",omitempty"`            // jobs that have the nodes of their lines, or have been given them by a part
 }
 
 // Abridger abridges one list.
@@ -75,7 +76,7 @@ func (a *Abridger) Done() bool { return a.unread == 0 && a.sought && len(a.over)
 
 func (a *Abridger) newPart() *Request {
 	list := &a.list
-	return &Request{Kind: ReconcileJobs, Actor: list.Actor, Token: list.Token, Began: list.Began, At: list.At, AsOf: list.AsOf, Notes: ListNotes{Abridged: Abridgement{Part: true}}}
+	return &Request{Kind: ReconcileJobs, Actor: list.Actor, Token: list.Token, Began: list.Began, At: list.At, AsOf: list.AsOf, Notes: ListNotes{Abridged: Abridgement{Part: true, Of: list.ID}}}
 }
 
 // Step reads some lines. If it returns a part, that must be saved before the next step.

@@ -183,3 +183,20 @@ func TestALongListDoubtsTheRunBeforeARequeue(t *testing.T) {
 	d.inParts(40, list)
 	d.want("10-30[20-30] 40-")
 }
+
+func TestAListThatIsRepeatedIsNotOvertakenByItsOwnParts(t *testing.T) {
+	s := newAsked(t)
+	s.ask(listOf(ListedJob{Name: "over", Nodes: "n009"}), "")
+	list := Request{Kind: ReconcileJobs, ID: "one", At: 1000, AsOf: s.Revision, Jobs: []ListedJob{{Name: "new", Nodes: "n001"}}}
+	a := NewAbridger(list, 0, MaxNodes)
+	a.step = 1
+	s.ask(*a.Step(s.State), "")
+	other := list
+	other.ID, other.At, list.At = "other", 1500, 2000
+	if s.ask(other, ""); s.JobCount() != 0 {
+		t.Errorf("another list has started %d jobs", s.JobCount())
+	}
+	if s.ask(list, ""); s.Job("new") == nil {
+		t.Error("the repeat has started no job")
+	}
+}

@@ -1,6 +1,10 @@
 package state
 
-import "slices"
+import (
+	"cmp"
+	"hash/fnv"
+	"slices"
+)
 
 // Ending 19,600 jobs in one entry takes a quarter of a second, and a lowering would wait for that. So from format 6 on, a list
 // that ends many jobs first ends them in parts. Each does for its jobs what the list would have done.
@@ -71,7 +75,7 @@ func (s *State) endInPart(r *Request) {
 	if s.isOvertaken(r, r.AsOf) {
 		s.Runs.RelistedBy = 0
 	} else {
-		s.Runs.RelistedBy = max(r.At, 1)
+		s.Runs.RelistedBy = s.markOf(r)
 	}
 	s.Runs.Relisted, s.jobChanges.Unlisted, s.jobChanges.Ends = s.Revision, true, r.Notes.Ended
 	s.dateList(s.listOf(r, ended))
@@ -79,5 +83,16 @@ func (s *State) endInPart(r *Request) {
 
 // isOvertaken reports whether another list has ended jobs since this one was made. This one might start them again.
 func (s *State) isOvertaken(list *Request, asOf uint64) bool {
-	return s.Runs.Relisted > asOf && s.Runs.RelistedBy != max(list.At, 1)
+	return s.Runs.Relisted > asOf && s.Runs.RelistedBy != s.markOf(list) && s.Runs.RelistedBy != max(list.At, 1)
+}
+
+// markOf tells a list and its parts from others. A repeat has another date, so from format 7 on it goes by the list's ID if there is one.
+func (s *State) markOf(list *Request) int64 {
+	id := cmp.Or(list.Notes.Abridged.Of, list.ID)
+	if id == "" || s.Format() < Format7 {
+		return max(list.At, 1)
+	}
+	sum := fnv.New64a()
+	_, _ = sum.Write([]byte(id)) // a hash takes any bytes
+	return int64(sum.Sum64() | 1)
 }

@@ -26,7 +26,7 @@ type runs struct {
 	RecoveredAt int64 `cbor:",omitempty"`
 
 	Relisted   uint64        `cbor:",omitempty"`            // revision of the last list that ended a job
-	RelistedBy int64         `cbor:",omitempty" format:"6"` // the date of that list, if it did so in a part and nothing had overtaken it
+	RelistedBy int64         `cbor:",omitempty" format:"6"` // the markOf that list, if it did so in a part and nothing had overtaken it
 	Deferred   []deferredJob `cbor:",omitempty"`            // replaced whole
 
 	Pins []endedPins `cbor:",omitempty" format:"7"` // replaced whole

@@ -191,6 +191,8 @@ Most of these entries patch the design of f1db4f7, in which every root worked ou
 - [After a restore, a job that had ended came back as unsure](restore-brings-back-a-deleted-pods-job.md)
 - [Revived sharers stalled all bills](restored-sharers-stall-all-bills.md)
 - [The jobs of a long list lost their dates](long-list-loses-its-dates.md)
+- [Small shares were rounded at each count](small-shares-are-rounded-each-count.md)
+- [A long list that was repeated started no job](repeated-long-list-starts-no-job.md)
 - [Small services pushed a high-priority job off its nodes](services-crowd-out-the-high-job.md)
 - [A connector that lost the API server for 30 s missed deleted pods](short-cut-from-server-unbills-pods.md)
 - [A neighbour on a node that is not registered voided a job's maximum](unknown-node-voids-a-maximum.md)
