@@ -9,7 +9,7 @@ Nothing was tuned on these seeds. Cells give the mean loss, and in brackets the 
 
 | `redfish` | Equal split | The planner | The rules |
 |---|---|---|---|
-| 30 held-out machines, work lost | 10.28 | 11.04 (5) | 10.70 (1) |
+| 90 held-out machines, work lost | 10.66 | 11.13 (14) | 10.70 (16) |
 | 6 days of 640 nodes | 13.07 | 16.73 (1) | 15.40 (3) |
 | 20 pools | 13.91 | 14.99 (2) | 14.49 (5) |
 | 12 days of 192 nodes, some slowed and some with no parallel job | 11.42 | 11.79 (1) | 11.69 (1) |
@@ -19,8 +19,11 @@ Nothing was tuned on these seeds. Cells give the mean loss, and in brackets the 
 | 32 variants of the scripts | 14.87 | 17.84 (22) | 13.01 (3) |
 | 5 metered campuses of 1,024 nodes | not run | 21.34 (2) | 21.36 (2) |
 
-**The target of 0.95 of an equal split's loss is missed:** the held-out machines give 1.04, where the planner gave 1.07. The earlier 15 unseen machines are lost, so these come from a generator of applications under a scheduler, by the rules' own author.
-It was written before any tuning. Other seeds of it were scored twice, which led to the pools and chose between two designs. Behind a meter nothing was gained.
+**The target of 0.95 of an equal split's loss is missed:** the held-out machines give 1.00, where the planner gave 1.04. The first 30 of them gave 1.04 and 1.07, and we then added 60. Over a point worse than an equal split are 23, against 35. The earlier 15 unseen machines are lost, so these come from a generator of applications under a scheduler, by the rules' own author.
+It was written before any tuning. Other seeds of it were scored twice, which led to the pools and chose between two designs. The changes that `reuse` and the scripts needed after that choice gave back 0.3 on those machines, in the model.
+
+`reuse` breaks no less often on generated workloads: 35 of these 214 files, against 29. Of 60 seeds from 140000007000 it breaks in 7, against 8.
+Behind a meter nothing was gained. Two of the campuses lose 23.8 and 18.2, where an equal split loses 27.0 and 19.1, and the 1 s poller with priorities 22.7 and 16.3.
 
 ## Where the work went
 
