@@ -88,9 +88,7 @@ func (m *Manager) Receive(now clock.Time, from netip.AddrPort, msg wire.Message)
 	case *wire.RelayedProbe:
 		m.relayProbe(msg)
 	case *wire.Questions:
-		if !m.lateness.overloaded() || !m.givesWay(now) {
-			m.receiveQuestions(now, msg)
-		}
+		m.receiveQuestions(now, msg)
 	case *wire.Welcome:
 		m.receiveWelcome(now, from, msg)
 		m.noteLeaderTime(now, msg)

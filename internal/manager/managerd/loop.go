@@ -44,7 +44,7 @@ func (s *status) add(more status) {
 }
 
 // loopsWanted counts a node that must settle as half. Its watts wait for that in any case, so a quicker loop would only cost CPU.
-func (s *status) loopsWanted() int { return (s.Nodes + nodesPerLoop - 1) / nodesPerLoop }
+func (s *status) loopsWanted() int { return (s.Nodes - s.Settling/2 + nodesPerLoop - 1) / nodesPerLoop }
 
 func (p *process) listen(addr netip.AddrPort, number uint8) (_ *loop, err error) {
 	config := p.config

@@ -195,7 +195,8 @@ func (p *Placer) winner(now clock.Time, e *Enclave, s *survey) (best *manager) {
 
 // relieves reports whether a move would take an enclave from a slow manager, or even the load.
 func (p *Placer) relieves(now clock.Time, e *Enclave, from, to *manager) bool {
-	idle := false
+	fromLoad, toLoad := loads(from, to)
+	idle := toLoad*2 <= fromLoad && p.Managers.Time >= to.process.busyUntil
 	if !p.Managers.pastProbation(to) || p.Managers.allStrained && !idle { // no other can help then
 		return false
 	}

@@ -30,7 +30,6 @@ type backlog struct {
 	waiting      []subject          // oldest first
 	newest       map[subject]Packet // on each of those
 	bytes        int
-	aside        int  // set aside in this turn
 	opened       int  // in this turn
 	takesReports bool // the socket has not been emptied for longestLine
 	reported     bool // a report has joined since it was last empty
@@ -95,7 +94,6 @@ func (l *Loop) postpone(p Packet) bool {
 	if !waits {
 		b.waiting = append(b.waiting, s)
 	}
-	b.aside++
 	b.bytes += len(p.Sealed) - len(older.Sealed)
 	p.Sealed = append(older.Sealed[:0], p.Sealed...)
 	b.newest[s], b.reported = p, b.reported || kind == wire.KindReport
@@ -105,12 +103,8 @@ func (l *Loop) postpone(p Packet) bool {
 // catchUp begins a turn with the messages that have waited longest.
 func (l *Loop) catchUp() {
 	b := &l.backlog
-	owed := 0
-	if b.reported {
-		owed = b.aside / 2
-	}
-	b.opened, b.aside = 0, 0
-	for began := time.Now(); len(b.waiting) > 0 && !l.swamped() && (b.opened == 0 || b.opened+nodesPerTurn/2 < owed || time.Since(began) < min(l.readFor, longestCatchUp)); {
+	b.opened = 0
+	for began := time.Now(); len(b.waiting) > 0 && !l.swamped() && (b.opened == 0 || time.Since(began) < min(l.readFor, longestCatchUp)); {
 		some, now := b.waiting[:min(len(b.waiting), nodesPerTurn)], l.config.Clock.Now()
 		for _, s := range some {
 			p := b.newest[s]
