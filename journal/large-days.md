@@ -53,7 +53,7 @@ A campus of 32,000 nodes on four overloaded cores logged each report whose lease
 - The manager could nearly always have granted. It was not waiting for the root, or for a cut.
 - The other close calls were takeovers: false suspicions, and moves that even the load after a restart. Those come 1.5 s apart, also during a lowering.
 
-Two changes might help, and were not built. A deposed manager could go on renewing until its successor calls, which would save 0.2 to 0.6 s of a takeover. And a starved cluster could put off evening its load during a lowering; but none of the falls above came then.
+Two changes might help, and were not built. A deposed manager could go on renewing until its successor calls, which would save 0.2 to 0.6 s of a takeover. And a starved cluster could put off evening its load during a lowering; but none of the falls above came then. Both were [tried later](quick-takeovers.md).
 
 ## Own addresses
 
