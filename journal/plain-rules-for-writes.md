@@ -92,3 +92,13 @@ The model loses 0.3 to 1.0 less than the simulator, and knows no takeover, circu
 Under the days' turnover even all three lose to an equal split, which breaks `reuse` in 57 of those 60. Only notice of a job's start, 10 s ahead, would change that.
 In the first minute a node has six writes, and most of the remaining breaks for small jobs are of nodes, or donors, that have spent them.
 The shapes lose where a large job is pinned on only some of its nodes, or many small ones at once. Those get one bold guess and no scouts, and the planner guessed them better.
+
+## What a new tester found
+
+A model that had not seen the rules played 57 files of its own. Energy misplaced went from 5.15 to 5.19, and work lost from 11.5 to **12.0**. These are worse than under the planner, and open:
+
+| Case | Cause |
+|---|---|
+| A large, steady parallel job under a tight cap loses 45% of its work, and not 20% | Its nodes are alike, so all are pinned and it gets scouts. Those wait for the others, and their draw passes for its need. The rest of its share comes 24 s later |
+| A small high job in a full hall gets no raise for 30 s, which breaks `reuse` | It has one write in hand. From one trace, most likely: that must bring half of its raise, and other nodes take each smaller piece of room first |
+| Steps of the cap misplace 6.0% and not 3.5%, and some break `reuse` | Not traced |
