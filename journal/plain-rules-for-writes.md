@@ -100,5 +100,5 @@ A model that had not seen the rules played 57 files of its own. Energy misplaced
 | Case | Cause |
 |---|---|
 | A large, steady parallel job under a tight cap loses 45% of its work, and not 20% | Its nodes are alike, so all are pinned and it gets scouts. Those wait for the others, and their draw passes for its need. The rest of its share comes 24 s later |
-| A small high job in a full hall gets no raise for 30 s, which breaks `reuse` | It has one write in hand. From one trace, most likely: that must bring half of its raise, and other nodes take each smaller piece of room first |
+| A small high job in a full hall gets no raise for 30 s, which breaks `reuse` | It has one write in hand. From one trace, most likely: that must bring half of its raise, and other nodes take each smaller piece of room first. What low jobs keep is part of it: without that, 1 of 4 seeds breaks and not 3 |
 | Steps of the cap misplace 6.0% and not 3.5%, and some break `reuse` | Not traced |
