@@ -80,5 +80,7 @@ I had expected the wait for a silent manager to matter most. It is the longest s
 **What stands in the way.** The margin is 0.25 to 0.65 s, since an agent of 500 nodes still waits up to 1.6 s for a turn. It can hurry only once it has run. A host that takes cores away will still cost leases, so `full-machine` stays open.
 A machine that is lost refuses no knock, and was not tried at full size.
 
+**A manager that is cut from its nodes on busy cores** kept them for good, as a test by a model found. It now loses an enclave once all its nodes are silent. That is too late for their leases: they fell for 0.6 s, where they had for the whole cut.
+
 **A death on slow storage** still costs leases (`death-on-slow-storage-drops-nodes`). On paper, the leader could give a successor the newest committed revision as a fence, with no entry, and let it only renew.
 But a next leader may lack the assignment, and confirm the old manager. That one would free the watts of nodes that the successor renews, and those nodes would refuse it for good. Both need new rules in the lease kernels, and it was not built.

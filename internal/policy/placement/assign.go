@@ -104,7 +104,7 @@ func (p *Placer) review(now clock.Time, e *Enclave, from *manager) *manager {
 	if to := ms.idlerForUnheard(e, from); to != nil {
 		return to
 	}
-	if t.survey == nil && t.successor == nil && p.surveysInReview < surveysPerReview && !ms.strainedLikeAll(from) {
+	if t.survey == nil && t.successor == nil && p.surveysInReview < surveysPerReview && !ms.mayBeLate(e, from) {
 		p.surveyUnserved(now, e, from)
 	}
 	if to := p.followSurvey(now, e, from); to != nil {
@@ -182,7 +182,7 @@ func (p *Placer) winner(now clock.Time, e *Enclave, s *survey) (best *manager) {
 			continue
 		}
 		gain, loss := s.weigh(rival.proved&^from.reached), s.weigh(from.reached&^rival.reached)
-		if p.Managers.strainedLikeAll(from.manager) { // it is late rather than deaf
+		if p.Managers.mayBeLate(e, from.manager) {
 			gain = 0
 		}
 		better := gain > 2*loss || loss == 0 && p.relieves(now, e, from.manager, m)

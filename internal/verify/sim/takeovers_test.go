@@ -164,3 +164,12 @@ func TestOnBusyCoresEnclavesOfDeadNodesHoldUpNoTakeover(t *testing.T) {
 		t.Errorf("that took %v", took)
 	}
 }
+
+func TestOnBusyCoresAManagerThatIsCutFromItsNodesLosesThem(t *testing.T) {
+	s := busyScript(t)
+	deaf := s.managerFor(s.node(1))
+	s.lose(s.between([]*process{deaf}, processesOf(s.world.nodes), false))
+	if took := s.replacing(s.node(1), deaf); took > cureLimit {
+		t.Errorf("that took %v", took)
+	}
+}
