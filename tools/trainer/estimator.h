@@ -493,7 +493,7 @@ inline void Enclave::tryRaise(int now, Job &j, float since) {
 	j.still.level = toward(j.still.level, draw, squash(since, 2 * device.lap + 1));
 	j.still.note(now, draw, stillDraw);
 	j.pinned = toward(j.pinned, pinned, squash(since, 1)), j.gain.highest = max(j.gain.highest, draw);
-	int gaps = now / (j.key == 0 ? device.kind->cycle : 8000);
+	int gaps = now / 8000;
 	if (j.round > 0 && j.key != 0 && pinned < 0.02f && j.unused() > j.slack + 0.5f * j.raise) {
 		beginRound(now, j, draw, 0, [](Node &) { return false; });
 	} else if (j.round > 0 && now >= j.roundEnd) {
@@ -516,7 +516,7 @@ inline bool Enclave::mayBeHeld(int now, const Node &n) const {
 	const Job &j = *n.job;
 	const Reading &r = n.last;
 	if (j.key == 0)
-		return r.error < firstRaise && r.draw.is > 0.1f && max(n.want.is, r.bound.is) - r.draw.is < tightGap && n.past.crests[0] - n.past.trough < Rhythm::dipDepth;
+		return r.error < firstRaise && r.draw.is > 0.1f && max(n.want.is, r.bound.is) - r.draw.is < tightGap && n.past.crests[0] - n.past.trough < 2 * stillDraw;
 	return j.pinned > 0.02f && j.unused() < tightGap && seconds(now - j.still.since) > max(device.lap, 1.f) + 0.0005f;
 }
 

@@ -29,7 +29,7 @@ const (
 type trials struct {
 	still    stand
 	pinned   float32 // a running mean of the part of its nodes that are
-	gaps     uint64  // how many gaps had passed at its last step
+	gaps     uint64  // how many trialGaps had passed at its last step
 	round    int     // from 1; 0 between trials
 	raise    float32 // in that round
 	roundEnd clock.Time
@@ -79,7 +79,7 @@ func (j *job) try(now clock.Time, since float32) {
 	j.still.level = toward(j.still.level, draw, squash(since, 2*j.device.lap+1))
 	j.still.note(now, draw, stillDraw)
 	j.pinned, j.gain.highest = toward(j.pinned, pinned, squash(since, 1)), max(j.gain.highest, draw)
-	gaps := uint64(now.Sub(0)+j.enclave.supply.Ahead) / uint64(j.gap())
+	gaps := uint64(now.Sub(0)+j.enclave.supply.Ahead) / uint64(trialGap)
 	switch {
 	case j.round > 0 && j.key != 0 && pinned < leastPinned && j.unused() > j.slack+(1-followedPart)*j.raise: // the raise has freed it
 		j.beginRound(now, draw, 0, func(*Node) bool { return false })
@@ -95,21 +95,13 @@ func (j *job) try(now clock.Time, since float32) {
 	j.gaps = gaps
 }
 
-// gap is shorter for nodes with no job. Each judges its own trial, and one that misjudges it stops all that wait for it.
-func (j *job) gap() time.Duration {
-	if j.key == 0 {
-		return j.device.cycle
-	}
-	return trialGap
-}
-
 func (j *job) unused() float32 { return j.all[toldBound] - j.all[toldDraw] }
 
 // mayBeHeld judges a node with no job by itself, since nobody knows which others it may wait for. A poor sensor would not show its raise.
 func (n *Node) mayBeHeld(now clock.Time) bool {
 	j, r := n.job, &n.last
 	if j.key == 0 {
-		return r.error < firstRaise && r.draw > idleWant && max(n.want, r.bound)-r.draw < tightGap && n.past.crests[0]-n.past.trough < dipDepth
+		return r.error < firstRaise && r.draw > idleWant && max(n.want, r.bound)-r.draw < tightGap && n.past.crests[0]-n.past.trough < 2*stillDraw
 	}
 	return j.pinned > leastPinned && j.unused() < tightGap && seconds(now.Sub(j.still.since)) > max(j.device.lap, 1)
 }
