@@ -37,3 +37,29 @@ The first design's breaks on `bmc` were mostly new ones: a job that left a dip s
 | No trials for jobs that came with no notice | 5 and 2 broken, for 0.02 less |
 | Training `slow` for 1,400 more steps, with trials and lessons of climbing jobs | The loss of 3,000 lessons went from 4.79 to 4.84. The gradient cannot see what an experiment would have shown |
 | The same for `lagging` | From 2.41 to 2.37, but as many files and seeds broke `reuse` in the product |
+
+## On fresh seeds
+
+The hard files above chose the design, and flatter it. These 60 a device are new. Cells are the files that broke `reuse`, and then the work lost and the energy misplaced in the 48 with parallel jobs.
+
+| | 0.6.0 | With trials, and no [long past](long-jobs.md) |
+|---|---|---|
+| `ideal` | 0; 1.69; 0.50 | 0; 1.65; 0.51 |
+| `inband` | 2; 2.65; 1.54 | 3; 2.61; 1.57 |
+| `gpu` | 6; 4.77; 3.01 | 2; 4.09; 3.05 |
+| `bmc` | 3; 5.01; 3.32 | 3; 4.70; 3.50 |
+
+Those eight breaks were not traced. Writes rose by 2 to 12%. Twelve files with jobs of an hour, three on each device, all kept `reuse`.
+
+Ten new seeds of `lockstep-day`, from 770001, lost 4.55 to 5.90% of their work. **One broke `reuse`,** and eight of the others owed no job over 1.2% of its ranges.
+0.6.0 played the first two, broke it in both, and lost 5.58 and 5.19, against 5.50 and 5.18.
+
+## What stands in the way
+
+**Jobs that come with no notice.** The break in 770007 was one of ten nodes in three places, which was owed for 11.1 s (`unannounced-crumbs-climb-slowly`). Nobody knows that its nodes belong together, so each judges a round by its own noisy reading, and one that stops stalls the rest.
+Trying them in every cycle did not help: 1 of 100 such files broke, against none ("Try nodes with no job in every cycle, and with a looser test of stillness"). A verdict that is shared by all nodes with no job, through the root, was not tried.
+
+**Noise.** The mean draw of eight noisy nodes varies by about 1% of their range, which is half of what a first raise gains (`hidden-rise-is-found-late`).
+
+**Work lost on `lockstep-day` did not fall.** On eight days of 1,920 nodes, the jobs drew 98.2% of their ideal energy, and `low` jobs 94.7%. Jobs with 0.5% noise lost 3.2% of their work, and those with 4% lost 6.2%,
+since due work assumes shares that follow each node's noise at once.

@@ -557,7 +557,8 @@ inline float Enclave::mostIfIdle(const Node &n) const {
 
 inline float Enclave::mostIfSteady(int now, const Node &n) const {
 	const Reading &r = n.last;
-	if (device.kind->slow || r.pinned.is > 0 || now - max(n.still.since, n.began) <= device.kind->cycle)
+	int patience = device.kind->cycle * (n.job->key != 0 && n.job->rhythm.length > 0 ? 3 : 1);
+	if (device.kind->slow || r.pinned.is > 0 || now - max(n.still.since, n.began) <= patience)
 		return 1;
 	return min(max(r.draw.is, 0.f) + r.margin() * (n.job->phase == resting ? 1 : 2), 1.f);
 }

@@ -62,7 +62,11 @@ func (n *Node) mostIfIdle() float32 {
 // The networks would take a job's lighter nodes for ones that wait, and keep them as high as the others.
 func (n *Node) mostIfSteady(now clock.Time) float32 {
 	r := &n.last
-	if n.device.slow || r.pinned > 0 || now.Sub(max(n.still.since, n.began)) <= n.device.cycle {
+	patience := n.device.cycle
+	if n.job.key != 0 && n.job.rhythm.length > 0 { // its job has phases, and waits for each node that is late for the next
+		patience *= 3
+	}
+	if n.device.slow || r.pinned > 0 || now.Sub(max(n.still.since, n.began)) <= patience {
 		return 1
 	}
 	return min(max(r.draw, 0)+r.margin()*(1+is(n.job.phase != resting)), 1)

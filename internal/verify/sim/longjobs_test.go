@@ -34,3 +34,18 @@ func TestAParallelJobWhoseRiseIsHiddenGetsItsWatts(t *testing.T) {
 		})
 	}
 }
+
+// Its nodes stand still for over a cycle. If each were then held near its draw, every one's rise would stall them all.
+func TestAParallelJobWhoseNodesStepInTurnLosesLittleWork(t *testing.T) {
+	t.Parallel()
+	report, _ := play(t, parse(t, `
+duration: 70s
+machine: {nodes: 128, cap: 268800, enclave_size: 64, nodes_per_process: 32, device: inband}
+jobs:
+  - {id: a, nodes: "n[0001-0032]", power: [[0s, 1600], [8s, 2500]], period: 16s, skew: 4.3s, sync: 150ms, wait: 1600, curve: 0.5}
+  - {id: low, nodes: "n[0033-0128]", power: 3100, priority: low}
+`))
+	if lost := report.Scores.WorkLostPct; lost >= 8 {
+		t.Errorf("it loses %.1f%% of its work", lost)
+	}
+}

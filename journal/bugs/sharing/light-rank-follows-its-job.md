@@ -9,3 +9,6 @@ The guard against too high a want covered only idle nodes with no job.
 Of 150 seeds from 480000000000, 1 then broke `reuse`, against 6, and of 300 seeds 5. A guard for idle nodes alone left the lighter ones, and a limit of a tenth of the range was too loose.
 
 **Test.** `TestASteadyNodeOfAJobStaysNearItsDrawWhateverTheNetworksSay`.
+
+**A regression.** A test on real processes then found a parallel job whose nodes step in turn every 8 s. Each was held near its draw and stalled the rest as it rose, so the job lost 10.6% of its work, against 5.1%.
+A node now has three cycles if its job has come out of a dip, and the simulated job loses 5.3%. `TestAParallelJobWhoseNodesStepInTurnLosesLittleWork` shows it. Longer phases can still meet the guard. The counts of seeds above are from before this.
