@@ -124,6 +124,7 @@ day; [docs/performance.md](../docs/performance.md) has the current ones.
 | | [least-work](least-work.md) | Which of a manager's work for a node changes nothing? |
 | | [giant-day](giant-day.md) | Why do 250,000 nodes on 32 cores break `reuse`? |
 | | [vector-networks](vector-networks.md) | How can the estimator's networks be quick, in Go, and give the same answers everywhere? |
+| | [where-the-time-goes](where-the-time-goes.md) | Where does the time go when a large job ends or starts? |
 | | [large-days](large-days.md) | What do the largest days still lose, and to what? |
 | | [dear-grants](dear-grants.md) | Do fewer grants make a manager cheaper, or a full machine's score better? |
 | | [at-the-limits](at-the-limits.md) | What breaks at the limits that the manual states? |
