@@ -5,7 +5,6 @@ import (
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
-	"wattlease/internal/base/trace"
 	"wattlease/internal/manager/grants"
 	"wattlease/internal/policy/estimate"
 	"wattlease/internal/policy/thrift"
@@ -71,9 +70,6 @@ func (e *enclave) receiveOffer(now clock.Time, o *wire.Offer) {
 	accepted := e.grants.Accept(now, o)
 	if !accepted.Newest {
 		return
-	}
-	if len(e.members) > 0 && trace.Dir != "" {
-		trace.Add("offer", e.members[0].Node, len(e.members), int(o.Headroom))
 	}
 	e.followLimits()
 	e.confirmed = max(e.confirmed, o.Confirmed.Sent)

@@ -36,12 +36,10 @@ type member struct {
 
 	tallies nodeTallies
 	tried   triedRun
-	traced  traced
 }
 
 // receive takes in a report of the node's agent.
 func (n *member) receive(now clock.Time, from netip.AddrPort, r *wire.Report) {
-	defer n.trace()
 	if n.awaitsOtherLease(now, from, r) {
 		return
 	}

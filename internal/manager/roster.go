@@ -67,7 +67,6 @@ func (e *enclave) receiveJobs(now clock.Time, page *wire.Jobs) {
 				m.Addr, m.Job, m.Priority, m.JobRange, m.JobIsLocal = n.listed, run.Job, run.Priority, run.Range, run.Local
 				n.update(now, m)
 				n.wake()
-				n.trace()
 			}
 		}
 		rest = rest[count:]

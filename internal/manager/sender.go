@@ -157,7 +157,6 @@ func (n *member) changed() bool {
 }
 
 func (n *member) grant(now clock.Time) {
-	defer n.trace()
 	e, g := n.enclave, &n.enclave.manager.grant
 	offer := n.lease.Offer()
 	if n.lease.Grant(now, g); n.lease.Offer() < offer {

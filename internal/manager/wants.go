@@ -51,7 +51,7 @@ func (e *enclave) groupByJob(now clock.Time) {
 // updateWants has this pass look at the nodes whose wants have changed.
 func (e *enclave) updateWants(now clock.Time) {
 	before := e.wants.Forecasts
-	e.due = min(e.due, e.wants.Update(now, func(place int) { e.members[place].list(); e.members[place].trace() }))
+	e.due = min(e.due, e.wants.Update(now, func(place int) { e.members[place].list() }))
 	e.manager.looks += looksPerForecast * (e.wants.Forecasts - before)
 }
 

@@ -3,12 +3,10 @@ package root
 import (
 	"cmp"
 	"net/netip"
-	"os"
 	"time"
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
-	"wattlease/internal/base/trace"
 	"wattlease/internal/policy/allocate"
 	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/water"
@@ -115,7 +113,6 @@ func (b *borrower) receive(now clock.Time, from netip.AddrPort, m *wire.HallOffe
 	}
 	b.offer, b.from, b.heard, b.rival, l.news = *m, from, now, rival{}, true
 	b.compareClocks(now, m)
-	trace.Add("loan", os.Getpid(), 0, int(b.budget()))
 	if b.loan.Room() < room || b.budget() != budget {
 		l.due = now // or the kernel would cut all enclaves alike
 	}

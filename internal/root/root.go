@@ -29,7 +29,6 @@ import (
 	"time"
 
 	"wattlease/internal/base/clock"
-	"wattlease/internal/base/trace"
 	"wattlease/internal/policy/placement"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/billing"
@@ -184,9 +183,6 @@ func (r *Root) followEntry(command state.Command, result state.Result, epoch uin
 		r.reboot.noteRequest(command.Request, result)
 	}
 	if r.leader != nil {
-		if q := command.Request; q != nil {
-			trace.Add("applied", q.Kind, q.Name)
-		}
 		r.leader.applied(command, result)
 	}
 	if r.leadership != nil {

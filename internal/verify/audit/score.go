@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"wattlease/internal/base/power"
-	"wattlease/internal/base/trace"
 	"wattlease/internal/verify/lockstep"
 	"wattlease/internal/verify/record"
 	"wattlease/internal/verify/reuse"
@@ -119,9 +118,6 @@ func (w *sampler) sample(judge *reuse.Judge) *Analysis {
 // analyze samples the run, and takes the scores.
 func (w *sampler) analyze(judge *reuse.Judge) *Analysis {
 	due, reused := make(chan *lockstep.Run, 1), make(chan Waits, 1)
-	if trace.Dir != "" {
-		w.traceGoals()
-	}
 	go func() { due <- w.dueWork() }()
 	go func() { reused <- w.reuseWaits() }()
 	out, jobs := w.sample(judge), w.Scenario.Jobs

@@ -231,7 +231,7 @@ func (r *run) play(ctx context.Context, cues []cue, length time.Duration) error 
 	for _, hall := range r.groups[1:] {
 		r.tasks.Go(func() { r.keepInTouch(playing, hall) })
 	}
-	r.perform(playing, append(append(cues, r.traceCues()...), r.meter.cues()...))
+	r.perform(playing, append(cues, r.meter.cues()...))
 	if sleepUntil(playing, r.zero.Add(length)) {
 		r.open.Wait()
 	}

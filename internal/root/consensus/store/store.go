@@ -10,12 +10,10 @@ import (
 	"path/filepath"
 	"slices"
 	"syscall"
-	"time"
 
 	"go.etcd.io/bbolt"
 
 	"wattlease/internal/base/filelock"
-	"wattlease/internal/base/trace"
 	"wattlease/internal/root/boltfile"
 	"wattlease/internal/root/consensus"
 )
@@ -234,7 +232,6 @@ func (s *Store) WasDamaged() bool {
 
 // Write stores w and syncs it. After an error it may be given the same w again.
 func (s *Store) Write(w consensus.Write) error {
-	defer func(began time.Time) { trace.Add("disk", time.Since(began).Microseconds()) }(time.Now())
 	if s.spoilt || w.Format >= tailFormat && (s.tail == nil || w.Snapshot != nil || w.Format > s.stored.Format) {
 		return s.renew(w)
 	}

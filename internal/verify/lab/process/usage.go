@@ -45,13 +45,3 @@ func Measure(pid int) Usage {
 	}
 	return u
 }
-
-// PID returns 0 for a process that is down.
-func (p *Process) PID() int {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.run == nil {
-		return 0
-	}
-	return p.run.cmd.Process.Pid
-}
