@@ -102,3 +102,12 @@ A model that had not seen the rules played 57 files of its own. Energy misplaced
 | A large, steady parallel job under a tight cap loses 45% of its work, and not 20% | Its nodes are alike, so all are pinned and it gets scouts. Those wait for the others, and their draw passes for its need. The rest of its share comes 24 s later |
 | A small high job in a full hall gets no raise for 30 s, which breaks `reuse` | It has one write in hand. From one trace, most likely: that must bring half of its raise, and other nodes take each smaller piece of room first. What low jobs keep is part of it: without that, 1 of 4 seeds breaks and not 3 |
 | Steps of the cap misplace 6.0% and not 3.5%, and some break `reuse` | Not traced |
+
+On five variants of the first case the planner lost 18 to 22%, and the rules 35 to 53%. Without stages the worst loses 22%. Ending a stage when the scouts draw no more than the others changed nothing:
+in one trace the scouts were raised only by a piece, and were still pinned. So their waits are not the whole cause.
+
+## Why the rules stay
+
+It is a close call. On workloads that they were not made for, they lose 0.4 less by their author's files, and 0.5 more by the tester's 114. They break `reuse` in 42 of all 360 files, against 56, but that gain is all on variants of the known scripts.
+They mend four of those, lose less on the days, and need no trainer. Stages stay because they keep a promise, at the cost of a score.
+The planner is in the parent of "Plan budgeted writes by plain rules in place of two networks, and raise a pinned job in stages".
