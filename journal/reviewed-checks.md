@@ -28,7 +28,7 @@ Each review read the changed tests, checkers and promises of one area against 7d
 | `TestWhichValuesCountAsNew` allows a sixteenth of a rise more | Slightly weaker | Accepted |
 | `TestARackIsHeldToOneFeedThoughTheLeaderDiesWithTheOther` reads its PDU over Modbus, and no longer from Prometheus | Its workload was changed after it failed. A scraped meter's margin is now larger, and gave 4.09 kW where it wants under 4. CI no longer scrapes a circuit's meter | Open. `scraped-rack-counts-twice-its-load` passes narrowly, but its mock gives means where the old one gave instants. One of the test's waits was then split in two, since it took up to 54 s of 60 |
 | The meters' manual asks for a restart of the readers after a small repair | Weaker than "all returns to normal once the meter is well" | A known issue |
-| About 50 scripts stop a manager with SIGTERM, which is now a handover if another is up | They no longer play a death | Open: at least `new-address-then-takeover`, `hold-under-ramp-floors-others`, `manager-small-mtu`, `takeover-counts-a-trial-twice` and `ended-hold-frees-a-trials-range` need a kill |
+| About 50 scripts stop a manager with SIGTERM, which is now a handover if another is up | They no longer play a death | Mended: the eight scripts in which another manager is up and a death is meant now use `crash`, and are right |
 | `TestAHigherFloorIsNotEnforcedUntilTheSensorsConfirmItsRoom` waits apart for the longer test of the device. `TestAMaximumThatEqualsTheFloorWaitsForTheSensor` needs `node clear` | The first has a looser deadline. The second no longer has the maximum enforced by itself once the device is mended. Both still assert that nothing is enforced early | Open: bound the first by the test's length |
 | With shares, the bills' seeds accept a bill that is all gap. Their excuse for a restore covers whole bills, and shared time may be billed at 0 J | Weaker | Partly mended: with no restore, gaps must again be under 2%, and jobs in the backup are not excused. The rest is open |
 | No test of package `billing` runs format 6, and `TestARunThatKeepsChanging` changes every 10 s, and no longer 2 | Less is covered | Mended. None runs format 5 |

@@ -9,6 +9,6 @@ CAP=130kW; roots --device inband --reclaim-after never; bg manager "$WL" manager
 bg stuck "$WL" node --name 'n[01-16]' --listen "$NET.21:0" --trace "$D/trace"
 sleep 5; bg second "$WL" manager --id 2 --listen "$NET.11:0"; wl device hold 'n[01-16]' 3.1kW; sleep 10; wl device release 'n[01-16]'; sleep 10
 kill -STOP "$PID_stuck"; sleep 6; before=$(sum); ((before > 98000)) || exit 2
-[ -n "${CONTROL:-}" ] || stop manager
+[ -n "${CONTROL:-}" ] || crash manager
 sleep 12; try status; s=$(sum); echo "the settings were $before W, and are $s W"
 ((s > before - 4000)) && [ "$(wl status --json | jq -r .standing)" = enforced ]

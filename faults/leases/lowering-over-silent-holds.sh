@@ -6,7 +6,7 @@ CAP=140.8kW; roots --when-cut-off keep; bg manager "$WL" manager --id 1 --listen
 (($(sum) > 140000)) || exit 2
 wl job start j 'n[01-16]'; kill -STOP "$PID_agents"
 wl cap set 100kW --wait 5s && (($(sum) <= 100000)) || exit 1
-led=$(leader); stop "root$led"; stop manager; bg manager "$WL" manager --id 2 --listen "$NET.10:0"
+led=$(leader); stop "root$led"; crash manager; bg manager "$WL" manager --id 2 --listen "$NET.10:0"
 wl cap set 80kW --wait 12s; (($? == 5)) || exit 1
 wl status | tee "$D/status"; wl why j | tee "$D/why"; echo "settings of $(sum) W"
 grep -q 'waits for n\[01-08\]$' "$D/status" && grep -q silent_nodes_hold "$D/status" && grep -q 'node off' "$D/why" && grep -q 'for silent nodes' "$D/why" && (($(sum) <= 84800)) || exit 1

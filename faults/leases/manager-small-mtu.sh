@@ -12,7 +12,7 @@ roots --enclave-size 64; bg manager1 "${far[@]}" "$WL" manager --id 1 --listen $
 if [ -n "$OWN" ]; then for i in $(seq -w 128); do agent n$i; done; else agent 'n[001-064]'; agent 'n[065-128]'; fi
 sleep 6; echo "before: settings of $(sum) W"
 "${far[@]}" ip link set st-b mtu ${MTU:-1100}; sleep 5; echo "with the small MTU: $(sum) W"
-stop manager2; sleep 1; bg manager2 "$WL" manager --id 2 --listen $NET.10:0; sleep 20; s=$(sum); echo "20 s after manager 2 came back: $s W"
+crash manager2; sleep 1; bg manager2 "$WL" manager --id 2 --listen $NET.10:0; sleep 20; s=$(sum); echo "20 s after manager 2 came back: $s W"
 try floor set 'n[001,128]' 1.3kW --wait 10s | tee "$D/floor"; wl status | grep -E '^(nodes|managers|warning)'; wl history --who 'the cluster' | grep -c takeover
 # The one warning must name the manager. With OWN=1 it served well until the floor changed, and is found out when it is next tried.
 for _ in {1..20}; do wl status | grep '^warning' >"$D/warnings"; grep -q manager_misses_nodes "$D/warnings" && break; sleep 0.5; done

@@ -13,6 +13,6 @@ agent 'n[001,009-256]'; bg few "${far[@]}" "$WL" node --name 'n[002-008]' --dema
 field() { python3 -c 'import json, sys; print(json.load(sys.stdin)[0][sys.argv[1]])' "$1"; }
 [ -n "$CONTROL" ] || "${far[@]}" sh -c "ip addr del $NET.30/24 dev far; ip addr add $NET.31/24 dev far"
 sleep 10; echo "n002 is set to $(wl device show n002 --json | field setting_w) W, and listed at $(wl node list n002 --json | field address)"
-stop "manager$(wl device show n002 --json | field manager)"; sleep 4
+crash "manager$(wl device show n002 --json | field manager)"; sleep 4
 setting=$(wl device show n002 --json | field setting_w); echo "4 s after its manager stopped: $setting W"
 ((setting > 2000))

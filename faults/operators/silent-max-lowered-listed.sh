@@ -8,7 +8,7 @@ up; bg second "$WL" manager --id 2 --listen "$NET.11:0"; sleep 2
 # shellcheck disable=SC2154
 kill -STOP "$PID_agent"; wl node set "$NODES" --max 1.6kW --no-wait >/dev/null || exit 2
 # shellcheck disable=SC2154
-[ -n "${CONTROL:-}" ] || kill "$PID_manager"
+[ -n "${CONTROL:-}" ] || crash manager
 for _ in {1..10}; do
 	sleep 0.2; { wl node list n01 --json; wl device show n01 --json | tr -d '\n'; } | python3 -c '
 import json, sys

@@ -14,5 +14,5 @@ rest() { wl device show 'n[09-64]' --json | python3 -c 'import json, sys; print(
 if [ -n "${TAKEOVER:-}" ]; then sleep 22; else sleep 3; fi
 wl ramp set 60kW/min >/dev/null 2>&1 || exit 2; sleep 4; before=$(rest); ((before >= 2900)) || exit 2
 # shellcheck disable=SC2154
-if [ -n "${TAKEOVER:-}" ]; then kill "$PID_manager"; else wait $dip; fi
+if [ -n "${TAKEOVER:-}" ]; then crash manager; else wait $dip; fi
 sleep 6; after=$(rest); echo "the steady nodes had $before W each, and have $after W"; wl why a; ((after >= 2800))

@@ -9,7 +9,7 @@ manager() { bg "manager$1" "$WL" manager --id "$1" --listen "$NET.10:0"; }
 CAP=150kW; roots --reclaim-after "${HOLD:-never}"; manager 1; agent 'n[01-32]' a; agent 'n[33-64]' b; sleep 4
 wl ramp set 60kW/min >/dev/null 2>&1 || exit 2; sleep 3; (($(healthy) > 74000)) || exit 2
 kill -STOP "$PID_agenta"; sleep 4
-case ${HOW:-} in takeover) manager 2; sleep 0.3; stop manager1 ;; election) stop "root$(leader)" ;; esac
+case ${HOW:-} in takeover) manager 2; sleep 0.3; crash manager1 ;; election) stop "root$(leader)" ;; esac
 sleep 4; kept=$(healthy) before=$(sum)
 if [ "${HOW:-}" = off ]; then kill -KILL "$PID_agenta"; wl node off 'n[01-32]' || exit 2; elif [ "${HOLD:-}" != 6s ]; then kill -CONT "$PID_agenta"; fi
 sleep 3; after=$(sum)

@@ -42,7 +42,7 @@ func (s *storm) likely(earliest, latest time.Duration, f func()) {
 // raceLowering has an enclave learn of a lowering late, change hands, and lose its cuts.
 func (s *storm) raceLowering(members []*node) {
 	const lowering = time.Second
-	one, two := members[0], members[1]
+	one, two := members[0], members[min(1, len(members)-1)] // an enclave may have one node
 	news := lowering + s.span(2*time.Second, 3500*time.Millisecond)
 	s.soon(lowering, func() {
 		s.lowerAround(one, s.watts(one.limit()-one.sheet.Min, one.limit()-one.sheet.Min+two.limit()-two.sheet.Min))
