@@ -59,27 +59,31 @@ func (c *congestion) queued(now clock.Time, trip time.Duration) time.Duration {
 	return max(trip-c.usual-slightQueue, 0)
 }
 
-func (m *Manager) isFarFromRoots(now clock.Time) bool {
+func (m *Manager) tripToLeader(now clock.Time) time.Duration {
 	if int(m.welcome.Root) >= len(m.links) {
-		return false
+		return unanswered
 	}
 	trip, _ := m.links[m.welcome.Root].trip(now)
-	return lease.TooFarToSurvey <= trip && trip < unanswered
+	return trip
 }
 
 // watchCongestion pings one member, while there is reason to. Far from the roots there always is, since pings show a cut 0.5 s sooner than renewals do.
+// So there is for a manager that is short of CPU: only answers from the leader, and none from the nodes, show that it is cut off and not just late.
 func (e *enclave) watchCongestion(now clock.Time, beat uint64) {
-	c := &e.congestion
-	if e.manager.isFarFromRoots(now) {
+	c, trip := &e.congestion, e.manager.tripToLeader(now)
+	far := lease.TooFarToSurvey <= trip && trip < unanswered
+	listens := far || e.manager.pacer.pace() > 0
+	c.deaf = listens && trip < unanswered && c.link.hasFallenSilent(now)
+	if far {
 		c.suspect(now)
-		c.deaf = c.link.hasFallenSilent(now)
-	} else {
-		c.deaf = false
 	}
-	if now >= c.watchUntil && c.strain == 0 || len(e.members) == 0 {
+	congested := now < c.watchUntil || c.strain > 0
+	if !congested && !listens || len(e.members) == 0 {
 		return
 	}
-	c.followPings(now, beat)
+	if congested {
+		c.followPings(now, beat)
+	}
 	if n := e.members[beat*stride%uint64(len(e.members))]; n.heardLately(now) {
 		c.link.send(now, beat)
 		e.manager.out.Send(n.Addr, &wire.Ping{Node: n.Node, Serial: n.Serial, Beat: beat})

@@ -42,9 +42,10 @@ func (ms *Managers) judgeStrain() {
 // strainedLikeAll reports whether that is reason enough for a manager to miss nodes. A survey's pings could then take a quarter of its time.
 func (ms *Managers) strainedLikeAll(m *manager) bool { return ms.allStrained && ms.strained(m) }
 
-// mayBeLate reports whether strain explains the nodes that an enclave's manager misses. It does not once all of them are silent, unless they are still being called.
+// mayBeLate reports whether strain explains the nodes that an enclave's manager misses. It does not once all of them are silent
+// or leave its pings unanswered, unless they are still being called.
 func (ms *Managers) mayBeLate(e *Enclave, m *manager) bool {
-	return ms.strainedLikeAll(m) && (e.status.Answering > 0 || ms.isTakingOver(e))
+	return ms.strainedLikeAll(m) && (e.status.Answering > 0 && !e.status.Deaf || ms.isTakingOver(e))
 }
 
 // byTakeovers puts first the manager that has the fewest under way, while all are short of CPU.

@@ -40,7 +40,7 @@ type Summary struct {
 	Renewal Renewal
 	Urgent  bool        // something waits for this renewal to be confirmed
 	Lossy   bool        // many of its grants are being lost
-	Deaf    bool        // its nodes have stopped answering pings; only a manager that is far from the roots looks for that
+	Deaf    bool        // its nodes have stopped answering pings; only a manager that is far from the roots or short of CPU looks for that
 	Within  bool        // its Uses have StuckWithin, as those of 0.6.0 do not
 	Leader  lease.Fence // with Seen, names the newest Offer received
 	Seen    uint64

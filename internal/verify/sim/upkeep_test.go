@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -80,5 +81,23 @@ func TestManagersThatAreAllShortOfCPUKeepTheirEnclaves(t *testing.T) {
 	}
 	if after := owners(); !slices.Equal(before, after) {
 		t.Errorf("the nodes went from %v to %v", before, after)
+	}
+}
+
+func TestAManagerThatIsCutFromItsNodesIsReplacedInTimeThoughAllAreShortOfCPU(t *testing.T) {
+	for cutAt := 20; cutAt < 26; cutAt++ { // at each phase of the renewals
+		t.Run(strconv.Itoa(cutAt), func(t *testing.T) {
+			s := newScriptIn(t, tinyLayout("n", 3, 4, 4, 2, 8*(lowest+1000)))
+			cutOff := s.managerFor(s.node(1))
+			for round := range 60 {
+				for _, m := range s.managers {
+					s.lasting(100*time.Millisecond, m.pause())
+				}
+				if round == cutAt {
+					s.lose(s.between([]*process{cutOff}, processesOf(s.world.nodes), true))
+				}
+				s.keepLeases(130 * time.Millisecond)
+			}
+		})
 	}
 }

@@ -1,0 +1,13 @@
+# A manager that was cut from its nodes kept them while all managers were short of CPU
+
+**Found by** an independent test of takeovers, by a model.
+
+**How it showed.** Three managers each ran for 30 ms in every 130. When one was cut from its nodes, those 128 fell to their floors for about 0.7 s (`strained-manager-cut-from-its-nodes-stays`).
+
+**Cause.** While all managers are short of CPU, the leader takes one that misses nodes for late, since surveys and takeovers would only add to the work. That excuse lasted until the manager heard none of an enclave's nodes, which is after their leases have ended.
+
+**Fix.** A manager that is short of CPU pings one node of each enclave at each heartbeat, as a distant one does. If five pings go unanswered while the leader's answers arrive, it is not just late, and it says so in its summary. The leader then surveys that enclave, and moves it if another manager reaches the nodes.
+Moving it with no survey was not tried: one starved process of many agents would look the same, and the move would help nobody.
+The cost is at most 25 pings a second for each enclave of a strained manager.
+
+**Test.** `TestAManagerThatIsCutFromItsNodesIsReplacedInTimeThoughAllAreShortOfCPU` fails at all six phases without the fix. The script was right in three runs of three.
