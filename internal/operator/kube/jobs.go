@@ -7,6 +7,7 @@ import (
 
 	"k8s.io/apimachinery/pkg/types"
 
+	"wattlease/internal/base/power"
 	"wattlease/internal/operator/scheduler"
 )
 
@@ -34,6 +35,10 @@ type stint struct {
 type job struct {
 	running map[*stint]bool
 	past    []*stint // in the order in which their ends were seen
+
+	// wished is the range that all its pods together asked for at its last notice, before that yielded to any neighbour.
+	// A change of the job itself brings another notice, so this need not be any newer.
+	wished power.JobRange
 }
 
 // jobs is what has been seen of pods. It does no I/O, and is safe for concurrent use.

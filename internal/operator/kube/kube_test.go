@@ -71,13 +71,32 @@ func TestAMaximumSlowsNoOtherTenant(t *testing.T) {
 		s := newSite(t)
 		s.connect()
 		s.start(annotated(maxAnnotation, "2kW", runningPod("a", "x", "n001", 1)))
-		s.start(annotated(maxAnnotation, "1.3kW", runningPod("guest", "x", "n001", 0)))
-		s.awaitJobs("a/job/x normal n001 2000", "guest/job/x normal n001 0")
+		s.awaitJobs("a/job/x normal n001 2000")
+		guest := s.start(annotated(maxAnnotation, "1.3kW", runningPod("guest", "x", "n001", 0)))
+		s.awaitJobs("a/job/x normal n001 0", "guest/job/x normal n001 0")
 		neighbour := s.start(runningPod("b", "x", "n001", 1))
-		s.awaitJobs("a/job/x normal n001 0", "guest/job/x normal n001 0", "b/job/x normal n001 0")
+		s.write(watch.Modified, finished(guest))
+		s.awaitJobs("a/job/x normal n001 0", "b/job/x normal n001 0")
 		s.awaitEvent("a", "shares a node")
 		s.write(watch.Modified, finished(neighbour))
-		s.awaitJobs("a/job/x normal n001 2000", "guest/job/x normal n001 0")
+		s.awaitJobs("a/job/x normal n001 2000")
+	})
+}
+
+func TestAMaximumFromAPodElsewhereYieldsAtOnce(t *testing.T) {
+	clustertest.Virtual(t, func(t *testing.T) {
+		s := newSite(t)
+		s.connect()
+		s.start(annotated(maxAnnotation, "2kW", runningPod("a", "x", "n002", 0)))
+		s.start(runningPod("a", "x", "n001", 1))
+		s.awaitJobs("a/job/x normal n[001-002] 2000")
+		time.Sleep(time.Second)
+		s.start(runningPod("b", "x", "n001", 1))
+		time.Sleep(time.Second) // and no list
+		known, err := s.cluster.Admin.Jobs(t.Context())
+		if len(known.Jobs) != 2 || slices.ContainsFunc(known.Jobs, func(j api.Job) bool { return j.MaxW != 0 }) {
+			t.Errorf("the jobs are %+v, %v", known.Jobs, err)
+		}
 	})
 }
 

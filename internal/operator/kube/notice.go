@@ -18,11 +18,6 @@ import (
 
 func (s *stint) asks() bool { return s.asked != power.JobRange{} }
 
-// hinders reports whether slowing s's node would slow another tenant. A pod with no GPU beside one with GPUs is only a guest there.
-func (s *stint) hinders(other *stint) bool {
-	return other.namespace != s.namespace && (other.gpus > 0 || s.gpus == 0)
-}
-
 // neighboursOf reports whether slowing a job would slow another tenant's pods, and returns the highest maximum of their classes, or 0 if any has none.
 func (h *hall) neighboursOf(j *job) (most power.Watts, found bool) {
 	for s := range j.running {
@@ -30,13 +25,10 @@ func (h *hall) neighboursOf(j *job) (most power.Watts, found bool) {
 		if len(beside) == 1 || h.lacks(s.node) { // these roots cannot slow it
 			continue
 		}
-		if s.gpus == 0 && slices.ContainsFunc(beside, func(own *stint) bool { return own.job == s.job && own.gpus > 0 }) {
-			continue // that pod speaks for the job
-		}
 		for _, other := range beside {
 			theirs := h.classes[other.class].Max
 			switch {
-			case !s.hinders(other):
+			case other.namespace == s.namespace:
 			case theirs == 0:
 				return 0, true
 			default:
@@ -49,8 +41,8 @@ func (h *hall) neighboursOf(j *job) (most power.Watts, found bool) {
 
 // yieldsTo reports whether s's job may have to give up its maximum or its lockstep for another stint on its node.
 func (js *jobs) yieldsTo(s, other *stint) bool {
-	own, theirs := js.classes[s.class], js.classes[other.class]
-	return s.hinders(other) && (s.asks() || own.Lockstep || lowerMax(own.Max, theirs.Max) != theirs.Max)
+	own, theirs := js.byID[s.job].wished, js.classes[other.class]
+	return other.namespace != s.namespace && (own.Lockstep || lowerMax(own.Max, theirs.Max) != theirs.Max)
 }
 
 // notice describes a job as it is now, and reports whether it runs.
@@ -64,6 +56,7 @@ func (h *hall) notice(id string) (api.JobNotice, bool) {
 	notice, asked := h.describe(j.running)
 	given := notice.Range()
 	given.Max, given.Lockstep = lowerMax(given.Max, asked.Max), given.Lockstep || asked.Lockstep
+	j.wished = given
 	if given.Max != 0 || given.Lockstep { // both hold back whole nodes, and a tenant chooses its class as freely as its annotations
 		if theirs, shares := h.neighboursOf(j); shares {
 			if given.Lockstep = false; lowerMax(given.Max, theirs) == given.Max {
