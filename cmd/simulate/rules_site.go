@@ -52,7 +52,7 @@ var siteRules = []rule{
 	{"site: floors above a base are reserved", "root/state/halls.go", "max(h.Reserved, h.Terms.Needed())", "h.Reserved"},
 	{"site: a hall's deposed leader is ignored", "root/state/hallreports.go", "r.Leader.Run > e.Manager.Run", "r.Leader.Run != e.Manager.Run"},
 	{"site: a second cluster with the ticket is ignored", "root/state/hallreports.go", "return s.isVacant(e)", "return true"},
-	{"site: an ended ticket is ignored", "root/state/hallreports.go", "case h.Serial != r.Serial:", "case false:"},
+	{"site: an ended ticket is ignored", "root/state/hallreports.go", "case !known:", "case false:"},
 	{"site: only a hall that has left is removed", "root/state/halls.go", "!e.Hall.Outside() && !r.Force", "false"},
 	{"site: a recovery waits for every hall", "root/state/recovery.go", "return e.Hall.Doubted", "return false"},
 	{"site: a recovery takes each hall's own base", "root/state/hallreports.go", "has.Watts, h.Base,", "h.Base,"},

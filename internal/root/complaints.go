@@ -31,7 +31,7 @@ type complainer struct {
 // hearComplaint notes, on any of a site's roots, that a hall gets no answer from the leader.
 func (r *Root) hearComplaint(now clock.Time, m *wire.HallSummary) {
 	e, sender := r.state.Enclave(m.Hall), m.Summary.Session
-	if !m.Unanswered || m.Unheard || e == nil || e.Hall.Serial != m.Serial {
+	if !m.Unanswered || m.Unheard || !r.state.Knows(e, m.Serial, sender.Manager) {
 		return
 	}
 	joins := e.Hall.Outside() && m.Terms.Joining != 0 && r.state.TakesReport(&state.HallReport{HallID: m.HallID, Leader: sender, Terms: m.Terms})

@@ -70,7 +70,7 @@ func (s stranger) view(now clock.Time) string {
 func (l *leader) receiveHallSummary(now clock.Time, from netip.AddrPort, m *wire.HallSummary) {
 	report := state.HallReport{HallID: m.HallID, Leader: m.Summary.Session, Terms: m.Terms, Census: state.Census{Nodes: m.Nodes}}
 	e := l.byName[m.Hall]
-	known := e != nil && e.Hall.Serial == m.Serial
+	known := e != nil && l.state.Knows(e.Enclave, m.Serial, report.Leader.Manager)
 	switch {
 	case known && l.state.Outdates(e.Hall, &m.Terms):
 		l.sendFarewell(from, m)
@@ -217,7 +217,7 @@ func (e *enclave) savedReport() state.HallReport {
 func (r *Root) answerPing(now clock.Time, from netip.AddrPort, m *wire.HallPing) {
 	pong := wire.HallPong{HallID: m.HallID, Place: m.Place, HasReal: r.state.HasReal}
 	if r.leader != nil && m.Leader.Manager != 0 {
-		if e := r.leader.byName[m.Hall]; e != nil && e.Hall.Serial == m.Serial {
+		if e := r.leader.byName[m.Hall]; e != nil && r.state.Knows(e.Enclave, m.Serial, m.Leader.Manager) {
 			e.hearPing(now, m, &pong)
 		}
 	}
@@ -259,7 +259,7 @@ func (e *enclave) hearPing(now clock.Time, m *wire.HallPing, pong *wire.HallPong
 func (e *enclave) hearLastWord(m *wire.HallPing) {
 	l, report := e.leader, e.savedReport()
 	if e.Hall.Unheard() {
-		report.Leader, report.Terms = wire.Session{Manager: m.Leader.Manager, Run: 1}, m.LastWord
+		report.HallID, report.Leader, report.Terms = m.HallID, wire.Session{Manager: m.Leader.Manager, Run: 1}, m.LastWord
 	} else if e.Hall.Terms.Left && m.Leader.Manager == e.Manager.Manager { // its roots may have moved
 		report.Census.Roots = m.Roots
 	}
@@ -317,6 +317,7 @@ func (e *enclave) complete(r *state.HallReport, format state.Format) {
 	if format >= state.Format6 {
 		r.Census.Slowest = cmp.Or(told.Slowest, e.Hall.Census.Slowest)
 	}
+	r.Census.TakesSpare = e.Hall.Census.TakesSpare || told.KeepsCredit // both came with format 7
 }
 
 // addReport keeps the newest report of each of a hall's leaders.

@@ -45,6 +45,14 @@ type Ticket struct {
 	Key    string   `json:"key" pattern:"^[0-9a-f]{64}$"`
 	UsedBy uint32   `json:"used_by,omitempty" doc:"Stands for the cluster that has joined as this hall, if any has"`
 	BaseW  int64    `json:"base_w,omitempty" minimum:"0" doc:"The hall's base when the ticket was printed. A cluster that is forced to leave before the site has answered goes by it"`
+
+	Spare *SpareKey `json:"spare,omitempty" doc:"The hall changes to this if it or the site has new keys, which ends every earlier ticket"`
+}
+
+// SpareKey is a later key in a Ticket.
+type SpareKey struct {
+	Serial uint64 `json:"serial" minimum:"1"`
+	Key    string `json:"key" pattern:"^[0-9a-f]{64}$"`
 }
 
 // SetBase adds a hall to a site, or changes its base.

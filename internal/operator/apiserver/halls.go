@@ -28,18 +28,30 @@ func (s *server) registerHalls() {
 	})
 	get(s, "ticket", "At a site: the secret with which a cluster joins as a hall", admins, s.ticket)
 	post(s, "/v1/site/join", state.JoinSite, "Become a hall of a site", func(in *api.JoinSite, r *state.Request) {
-		var key seal.Key
-		_, _ = hex.Decode(key[:], []byte(in.Ticket.Key[:min(len(in.Ticket.Key), 2*len(key))])) // the schema has checked it, unless the call is denied
-		id := wire.HallID{Hall: in.Ticket.Hall, Serial: in.Ticket.Serial}
-		digest := sha256.Sum256(key[:])
-		r.Ticket = &state.Ticket{
-			HallID: id, Roots: in.Ticket.Roots, Key: s.root.WrapSiteKey(id, key),
-			UsedBy: in.Ticket.UsedBy, Digest: binary.BigEndian.Uint32(digest[:]), Reserved: power.Watts(in.Ticket.BaseW),
+		t := &in.Ticket
+		r.Ticket = &state.Ticket{HallID: wire.HallID{Hall: t.Hall, Serial: t.Serial}, Roots: t.Roots, UsedBy: t.UsedBy, Reserved: power.Watts(t.BaseW)}
+		r.Ticket.Key, r.Ticket.Digest = s.wrapSiteKey(t.Hall, t.Serial, t.Key)
+		if t.Spare != nil {
+			key, digest := s.wrapSiteKey(t.Hall, t.Spare.Serial, t.Spare.Key)
+			r.Ticket.Spare = state.SpareKey{Serial: t.Spare.Serial, Key: key, Digest: digest}
 		}
 	})
 	post(s, "/v1/site/leave", state.LeaveSite, "Leave the site, with the base as the cap", func(in *api.LeaveSite, r *state.Request) {
 		r.Force = in.Force
 	})
+}
+
+// wrapSiteKey returns one of a ticket's keys as the log keeps it.
+func (s *server) wrapSiteKey(hall string, serial uint64, text string) (wrapped [32]byte, digest uint32) {
+	var key seal.Key
+	_, _ = hex.Decode(key[:], []byte(text[:min(len(text), 2*len(key))])) // the schema has checked it, unless the call is denied
+	sum := sha256.Sum256(key[:])
+	return s.root.WrapSiteKey(wire.HallID{Hall: hall, Serial: serial}, key), binary.BigEndian.Uint32(sum[:])
+}
+
+func (s *server) siteKey(hall string, serial uint64) string {
+	key := s.root.NodeKey(hall, serial).Key
+	return hex.EncodeToString(key[:])
 }
 
 func (s *server) ticket(ctx context.Context, in *struct {
@@ -52,16 +64,19 @@ func (s *server) ticket(ctx context.Context, in *struct {
 	for _, member := range s.root.Replicas().Replicas {
 		ticket.Roots = append(ticket.Roots, s.root.Find(member.ID).Address)
 	}
+	var spare uint64
 	err := s.root.Do(ctx, func(_ clock.Time, r *root.Root) {
 		if e := r.State().Enclave(in.Hall); e != nil && e.Hall != nil {
 			ticket.Serial, ticket.UsedBy, ticket.BaseW = e.Hall.Serial, e.Manager.Manager, int64(e.Hall.Base)
+			spare = r.State().SpareSerial(e)
 		}
 	})
 	if err == nil && ticket.Serial == 0 {
 		err = problemf(api.CodeNotFound, "there is no hall %.80q here; `wattlease hall add` makes one at a site", in.Hall)
 	}
-	key := s.root.NodeKey(ticket.Hall, ticket.Serial).Key
-	ticket.Key = hex.EncodeToString(key[:])
+	if ticket.Key = s.siteKey(ticket.Hall, ticket.Serial); spare != 0 {
+		ticket.Spare = &api.SpareKey{Serial: spare, Key: s.siteKey(ticket.Hall, spare)}
+	}
 	return encode(ticket), err
 }
 

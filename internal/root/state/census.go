@@ -18,6 +18,8 @@ type Census struct {
 	Roots wire.RootSums `cbor:",omitzero"`
 
 	Slowest datasheet.Timing `cbor:",omitzero" format:"6"` // the longest delays of any device; zero if the hall has not said
+
+	TakesSpare bool `cbor:",omitempty" format:"7"` // its roots know a ticket's SpareKey, as those of 0.6.0 do not
 }
 
 // SensorDoubt returns Doubt as a fraction.

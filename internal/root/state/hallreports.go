@@ -32,21 +32,40 @@ func (s *State) DropNewerFields(r *HallReport) {
 	}
 }
 
+// Knows reports whether a hall that is on record, if any, may be the sender of a message with that key's serial and that Holder.
+func (s *State) Knows(e *Enclave, serial uint64, holder uint32) bool {
+	return e != nil && (e.Hall.Serial == serial || s.isSpare(e, serial, holder))
+}
+
+// isSpare reports whether the cluster that has a hall's place now uses a SpareKey.
+func (s *State) isSpare(e *Enclave, serial uint64, holder uint32) bool {
+	return s.Format() >= Format7 && serial > e.Hall.Serial && holder != 0 && holder == e.Manager.Manager
+}
+
+// SpareSerial returns the serial for the SpareKey of a hall's ticket, or 0 if it could use none. A hall that is added later has a higher one.
+func (s *State) SpareSerial(e *Enclave) uint64 {
+	if e.Hall.Census.TakesSpare && s.isSpare(e, s.Revision, e.Manager.Manager) {
+		return s.Revision
+	}
+	return 0
+}
+
 // TakesReport reports whether the state would take in a report. The word of a deposed leader counts for nothing.
 func (s *State) TakesReport(r *HallReport) bool {
 	e := s.Enclave(r.Hall)
-	if e == nil || e.Hall.Serial < r.Serial {
+	known := s.Knows(e, r.Serial, r.Leader.Manager)
+	if e == nil || !known && e.Hall.Serial < r.Serial {
 		return s.mayHaveLost(r) && len(s.Enclaves) < 2*MaxHalls
 	}
 	switch h := e.Hall; {
-	case h.Serial != r.Serial:
+	case !known:
 		return false
 	case s.Outdates(h, &r.Terms):
 		return false
 	case r.Leader.Manager != e.Manager.Manager: // two clusters with one ticket would each take the base
 		return s.isVacant(e)
 	}
-	return r.Leader.Run > e.Manager.Run || r.Leader == e.Manager && (r.Terms != e.Hall.Terms || r.Census != e.Hall.Census || r.Shared || r.Holding != 0)
+	return r.Leader.Run > e.Manager.Run || r.Leader == e.Manager && (r.Serial != e.Hall.Serial || r.Terms != e.Hall.Terms || r.Census != e.Hall.Census || r.Shared || r.Holding != 0)
 }
 
 // Outdates reports whether terms come from the restored backup of a hall that had left, and are of no use: that hall
@@ -84,7 +103,10 @@ func (s *State) hearHalls(reports []HallReport) {
 		}
 		var h Hall
 		if e := s.Enclave(r.Hall); e != nil {
-			h = *e.Hall
+			if h = *e.Hall; s.isSpare(e, r.Serial, r.Leader.Manager) {
+				s.endTicket(wire.HallID{Hall: r.Hall, Serial: h.Serial})
+				h.Serial = r.Serial
+			}
 		}
 		if lost := h.Serial != r.Serial || h.Unheard(); lost {
 			s.findHall(&h, &r)

@@ -83,3 +83,24 @@ func TestARestoredSiteCountsAStuckLoanOnceWhileTheBaseFalls(t *testing.T) {
 		l.is("all of it is still counted once the base has fallen", l.Floors() == 2000 && l.Floors()+l.Held() == c.counted)
 	}
 }
+
+func TestAHallsSpareKeyEndsItsEarlierOnes(t *testing.T) {
+	l := newSite(t)
+	old := l.obeying("a")
+	l.is("a hall of 0.6.0 gets no spare", l.SpareSerial(l.Enclave("a")) == 0)
+	old.Census.TakesSpare = true
+	l.hear(old)
+	backup, renewed := l.Snapshot(), old
+	renewed.Serial = l.SpareSerial(l.Enclave("a"))
+	other := renewed
+	other.Leader = wire.Session{Manager: 8, Run: 99}
+	l.is("no other cluster can use it", renewed.Serial > old.Serial && !l.TakesReport(&other))
+	for _, site := range []*level{l, restoredLevel(t, backup, 10_000)} {
+		site.hear(renewed)
+		thief := old
+		thief.Leader.Run++
+		h := site.Enclave("a").Hall
+		site.is("only the spare counts", h.Serial == renewed.Serial && h.Base == 3000 && !site.TakesReport(&thief))
+	}
+	l.is("the hall goes on as it was", l.Enclave("a").Hall.Settled() && !l.Enclave("a").Hall.Doubted)
+}

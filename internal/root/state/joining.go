@@ -27,18 +27,49 @@ type Ticket struct {
 	UsedBy   uint32      `cbor:",omitzero" format:"5"` // the Holder that the site had on record when it wrote the ticket
 	Digest   uint32      `cbor:",omitzero" format:"5"` // of the key itself, so it stays the same under a new secret of the cluster
 	Reserved power.Watts `cbor:",omitzero" format:"5"` // the hall's base when the site wrote the ticket
+	Spare    SpareKey    `cbor:",omitzero" format:"7"` // only in a request
 }
 
+// SpareKey takes the place of a ticket's key in a hall that has new keys, since its old secret opens the old key in
+// any log or backup. Its serial is later, and the site ends all earlier ones when it first hears that.
+type SpareKey struct {
+	Serial uint64
+	Key    [32]byte // as in a Ticket
+	Digest uint32   // likewise
+}
+
+// withOneKey returns a ticket with the key that the cluster is to use. It keeps its key for as long as it can: its
+// backups have that, and a rebuilt cluster derives its Holder from it.
+func (s *State) withOneKey(t *Ticket) *Ticket {
+	if t == nil || t.Spare.Serial == 0 {
+		return t
+	}
+	own, spare := *t, *t
+	own.Spare, spare.Spare = SpareKey{}, SpareKey{}
+	spare.Serial, spare.Key, spare.Digest = t.Spare.Serial, t.Spare.Key, t.Spare.Digest
+	for _, tie := range []*Tie{s.Tie, s.FormerTie} {
+		if s.isFor(tie, t) && (tie.Serial != t.Serial || tie.Key != t.Key && tie.Holder != t.firstHolder()) {
+			return &spare
+		}
+	}
+	return &own
+}
+
+// firstHolder returns the Holder of a cluster that first joins with the ticket.
+func (t *Ticket) firstHolder() uint32 { return crc32.ChecksumIEEE(t.Key[:]) }
+
 func (s *State) planJoin(r *Request) (func(), *Refusal) {
-	t, old := r.Ticket, s.Tie
+	t, old := s.withOneKey(r.Ticket), s.Tie
 	admitted := s.Bound() || old != nil && old.Awaited.Watts != 0
 	switch {
 	case t == nil || t.Serial == 0 || len(t.Roots) == 0 || len(t.Roots) > maxSiteRoots:
 		return nil, refuse(Invalid, "that is not a ticket; `wattlease hall ticket` at the site writes one")
+	case s.isEnded(t):
+		return nil, refuse(Conflict, "this cluster has had a later ticket for hall %s, which ends this one; print a new one at the site with `wattlease hall ticket`", t.Hall)
 	case s.HasParted():
 	case old != nil && old.Leaving:
 		return nil, refuse(Conflict, "this cluster is still leaving its site; wait for that, or run `wattlease site leave --force`")
-	case admitted && old.HallID != t.HallID:
+	case admitted && old.HallID != t.HallID && !s.isFor(old, t):
 		return nil, refuse(Conflict, "this cluster is hall %s of a site already; run `wattlease site leave` first", old.Hall)
 	case admitted && !s.renewsTie(t):
 		return nil, refuse(Conflict, "this cluster is hall %s of a site already, and the ticket does not show that it is from that site; "+
@@ -47,15 +78,27 @@ func (s *State) planJoin(r *Request) (func(), *Refusal) {
 	return func() { s.joinSite(t, r.At) }, checkName("a hall", t.Hall)
 }
 
+// isEnded reports whether a ticket is for a place that the cluster has, or had, under a later key.
+func (s *State) isEnded(t *Ticket) bool {
+	later := func(tie *Tie) bool { return tie != nil && tie.Hall == t.Hall && tie.Serial > t.Serial }
+	return s.Format() >= Format7 && (later(s.Tie) && (s.isFor(s.Tie, t) || s.Bound() && !s.Tie.Leaving) || later(s.FormerTie) && s.isFor(s.FormerTie, t))
+}
+
 // renewsTie reports whether a ticket is for the place that the cluster has.
 func (s *State) renewsTie(t *Ticket) bool {
-	return s.Tie.isFor(t) || s.Format() < Format5 && s.Tie != nil && s.Tie.HallID == t.HallID
+	return s.isFor(s.Tie, t) || s.Format() < Format5 && s.Tie != nil && s.Tie.HallID == t.HallID
 }
 
 // isFor reports whether a tie, which may be nil, is for a ticket's place, though the site may have new addresses, or either side a new
 // secret. A name and a serial do not show that, since two sites may give the same.
-func (t *Tie) isFor(ticket *Ticket) bool {
-	return t != nil && t.HallID == ticket.HallID && (t.Key == ticket.Key || t.Holder == ticket.UsedBy || t.Digest != 0 && t.Digest == ticket.Digest)
+func (s *State) isFor(t *Tie, ticket *Ticket) bool {
+	if t == nil || t.Hall != ticket.Hall {
+		return false
+	}
+	if t.Serial != ticket.Serial { // one of them is a spare's
+		return t.Holder == ticket.UsedBy && s.Format() >= Format7
+	}
+	return t.Key == ticket.Key || t.Holder == ticket.UsedBy || t.Digest != 0 && t.Digest == ticket.Digest
 }
 
 // joinSite takes the request's time, in Unix milliseconds.
@@ -63,13 +106,13 @@ func (s *State) joinSite(t *Ticket, at int64) {
 	if s.HasParted() {
 		s.endTie()
 	}
-	tie := Tie{Joined: s.Revision, Holder: crc32.ChecksumIEEE(t.Key[:]), Joining: true, New: true}
+	tie := Tie{Joined: s.Revision, Holder: t.firstHolder(), Joining: true, New: true}
 	renews := s.renewsTie(t)
 	if renews {
 		if tie = *s.Tie; s.Format() >= Format5 {
 			tie.Declared, tie.Unanswered = s.Revision, true
 		}
-	} else if s.FormerTie.isFor(t) { // a secret may have changed since it left
+	} else if s.isFor(s.FormerTie, t) { // a secret may have changed since it left
 		tie.Holder, s.FormerTie = s.FormerTie.Holder, s.FormerTie.former()
 	}
 	tie.Ticket, tie.Listed, s.Tie = *t, wire.RootsVersion{}, &tie

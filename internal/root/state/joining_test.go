@@ -84,3 +84,25 @@ func TestARepeatedJoiningOrLeavingReplacesNothing(t *testing.T) {
 	l.tell(TieUpdate{Left: true})
 	l.is("the first leaving is enforced", l.Enforced(leave))
 }
+
+func TestAHallWithNewKeysTakesItsTicketsSpareAndNoEarlierKey(t *testing.T) {
+	l := newMember(t)
+	holder := l.Tie.Holder
+	withSpare := func(key byte, serial uint64) Request {
+		r := joinWith(key, holder)
+		r.Ticket.Spare = SpareKey{Serial: serial, Key: [32]byte{byte(serial)}}
+		return r
+	}
+	l.ask(withSpare(1, 20), "")
+	l.is("with its old secret it keeps its key", l.Tie.Serial == 2 && l.Tie.Spare == SpareKey{})
+	for range 2 {
+		l.ask(withSpare(2, 30), "")
+		l.is("with a new one it takes the spare", l.Tie.Serial == 30 && l.Tie.Key[0] == 30 && l.Tie.Holder == holder && l.Tie.Settled)
+	}
+	l.ask(withSpare(2, 20), Conflict)
+	l.ask(joinWith(2, 0), Conflict)
+	l.ask(Request{Kind: LeaveSite, Force: true}, "")
+	l.ask(withSpare(2, 20), Conflict)
+	l.ask(withSpare(2, 40), "")
+	l.is("it keeps its place through a leaving", l.Tie.Serial == 40 && l.Tie.Holder == holder)
+}
