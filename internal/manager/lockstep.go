@@ -41,6 +41,10 @@ func (e *enclave) findPaces() (paces wire.Paces) {
 		if level >= water.TierPeak || !l.Offered() {
 			continue
 		}
+		part := l.Part()
+		if part > wire.MaxPacingPart {
+			part = wire.Whole
+		}
 		for _, n := range l.members {
 			if !n.JobRange.Lockstep {
 				continue
@@ -49,7 +53,7 @@ func (e *enclave) findPaces() (paces wire.Paces) {
 			share := max(level.Within(int(water.TierOf(n.Priority)))*float64(n.Range.Span()), float64(least))
 			if share < float64(n.want()-n.Floor) {
 				depth := (share + float64(n.raisedFloor())) / float64(max(n.wholeRange().Span(), 1))
-				paces = append(paces, wire.Pace{Job: n.jobTag(), Depth: uint8(math.Ceil(min(depth, 1) * wire.FullDepth))})
+				paces = append(paces, wire.Pace{Job: n.jobTag(), Depth: uint8(math.Ceil(min(depth, 1) * wire.FullDepth)), Part: part})
 			}
 		}
 	}

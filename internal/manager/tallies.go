@@ -23,7 +23,7 @@ const (
 type nodeTallies struct {
 	dating    nodeDating
 	questions []*question // that it has yet to answer, the oldest first
-	binder    uint32      // the part that last held it back, or wire.Whole
+	binder    uint32      // what last held it back, as in a wire.PartHold, or wire.Whole
 	atMaximum *atMaximum  // nil until a maximum has held it
 
 	seconds   wire.Seconds    // the newest that it has told of
@@ -136,7 +136,7 @@ func (t *nodeTallies) addStopped(r *wire.Report, tally *wire.Tally) {
 func (n *member) askInGrant(now clock.Time, g *wire.Grant) {
 	t, m := &n.tallies, n.enclave.manager
 	if g.Cause == wire.ByCircuit {
-		t.binder = wire.Whole // a pace does not name its circuit
+		t.binder = wire.PacedAs(n.jobTag())
 		if binder := n.binder(); binder != nil {
 			t.binder = binder.Part()
 		}

@@ -39,6 +39,7 @@ type leader struct {
 	byName     map[string]*enclave
 	rosters    rosters
 	paces      paces
+	pacers     map[uint32]pacer // by wire.PacedAs
 	jobSums    jobSums
 	otherHalls otherHalls
 	barrier    uint64 // the newest confirmed

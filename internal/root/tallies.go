@@ -157,7 +157,7 @@ func (b *bills) receive(now clock.Time, m *wire.Answers) {
 	for i := range answers {
 		answers[i].Nodes = slices.Clone(answers[i].Nodes) // the next message reuses its storage
 		for _, h := range answers[i].Parts {
-			if name := b.root.state.CircuitOfPart(m.Enclave, h.Part); name != "" {
+			if name := b.root.leader.circuitOfHold(m.Enclave, h.Part); name != "" {
 				circuits[i] = append(circuits[i], billing.Hold{Code: cause.Circuit, Name: name, NodeMillis: max(h.Millis, 0)})
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"wattlease/internal/operator/api"
 	"wattlease/internal/testutil/clustertest"
@@ -135,6 +136,26 @@ func TestAScrapeShowsEveryAcknowledgedLimit(t *testing.T) {
 		for limit := int64(140_000); limit > 100_000; limit -= 10_000 {
 			must(r.Admin.SetLimit(t.Context(), api.SetLimit{Name: "rack", LimitW: limit}))
 			r.want(r.leader(), r.AdminToken, "/metrics", "", http.StatusOK, fmt.Sprintf("wattlease_circuit_limit_watts{circuit=\"rack\"} %d\n", limit))
+		}
+	})
+}
+
+func TestABillNamesTheCircuitThatSetsItsJobsPace(t *testing.T) {
+	clustertest.Virtual(t, func(t *testing.T) {
+		r, ctx := start(t), t.Context()
+		r.StartNodes()
+		must(r.Admin.AddCircuit(ctx, api.AddCircuit{ListedCircuit: api.ListedCircuit{Name: "rack", Nodes: "n[001-032]", LimitW: 51_000}}))
+		must(r.Admin.StartJob(ctx, api.StartJob{JobNotice: api.JobNotice{ID: "7", Nodes: "n[001-128]", JobRange: api.JobRange{Lockstep: true}}}))
+		time.Sleep(8 * time.Second)
+		r.endJobs("7")
+		byCircuit := map[string]float64{}
+		for _, hold := range must(r.Admin.Job(ctx, "7")).ThrottledBy {
+			if hold.Code == "circuit" {
+				byCircuit[hold.Circuit] += hold.Seconds
+			}
+		}
+		if byCircuit["rack"] < 5 || len(byCircuit) != 1 {
+			t.Errorf("the seconds by circuit are %v", byCircuit)
 		}
 	})
 }

@@ -44,25 +44,43 @@ type Paces []Pace
 type Pace struct {
 	Job   uint32 // its JobTag
 	Depth uint8  // in parts of FullDepth, from the lowest setting
+	Part  uint32 // the sender's that holds them there, up to MaxPacingPart; 0 in a PacesToKeep, and from a manager of 0.6.0
 }
+
+// MaxPacingPart is the highest ID of a part for which a Pace has room.
+const MaxPacingPart = 1<<15 - 1
+
+// pacedBit is set in no part's ID.
+const pacedBit = 1 << 31
+
+// PacedAs returns what a PartHold has in the place of a part, for nodes that keep a job's pace. Only the leader knows that circuit.
+func PacedAs(job uint32) uint32 { return job | pacedBit }
 
 // fromLowestBit is always set. Without it, a manager of 0.5.0 counts the depth from the floor.
 const fromLowestBit = 1 << 40
 
 func (p *Pace) fields(c *codec) {
-	packed := fromLowestBit | uint64(p.Job)<<8 | uint64(p.Depth) // a byte shorter than two numbers
+	packed := uint64(p.Part)<<41 | fromLowestBit | uint64(p.Job)<<8 | uint64(p.Depth) // shorter than three numbers
 	number(c, &packed)
-	*p = Pace{uint32(packed >> 8), uint8(packed)}
+	*p = Pace{uint32(packed >> 8), uint8(packed), uint32(packed >> 41)}
 }
 
 // Lowest reduces the paces, in place, to each job's lowest.
 func (all Paces) Lowest() Paces {
-	slices.SortFunc(all, func(a, b Pace) int { return cmp.Or(cmp.Compare(a.Job, b.Job), cmp.Compare(a.Depth, b.Depth)) })
+	slices.SortFunc(all, func(a, b Pace) int {
+		return cmp.Or(cmp.Compare(a.Job, b.Job), cmp.Compare(a.Depth, b.Depth), cmp.Compare(a.Part, b.Part))
+	})
 	return slices.CompactFunc(all, func(a, b Pace) bool { return a.Job == b.Job })
 }
 
-// Fitting returns as many of the paces as one message lists.
-func (all Paces) Fitting() Paces { return all[:min(len(all), MaxPaces)] }
+// Fitting returns as many of the paces as one message lists. The last of so many have no room for their parts.
+func (all Paces) Fitting() Paces {
+	const withParts = 72
+	for i := withParts; i < len(all); i++ {
+		all[i].Part = 0
+	}
+	return all[:min(len(all), MaxPaces)]
+}
 
 // Of returns a job's pace, which has FullDepth if nothing holds it back.
 func (all Paces) Of(job uint32) Pace {

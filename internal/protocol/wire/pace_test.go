@@ -6,8 +6,8 @@ import (
 )
 
 func TestPacesKeepEachJobsLowest(t *testing.T) {
-	got := Paces{{3, 60}, {1, 90}, {2, 70}, {1, 50}, {2, 10}}.Lowest()
-	if !slices.Equal(got, Paces{{1, 50}, {2, 10}, {3, 60}}) || got.Of(1).Depth != 50 || got.Of(3).Depth != 60 || got.Of(4).Depth != FullDepth {
+	got := Paces{{3, 60, 1}, {1, 90, 1}, {2, 70, 1}, {1, 50, 2}, {2, 10, 3}}.Lowest()
+	if !slices.Equal(got, Paces{{1, 50, 2}, {2, 10, 3}, {3, 60, 1}}) || got.Of(1).Depth != 50 || got.Of(3).Depth != 60 || got.Of(4).Depth != FullDepth {
 		t.Errorf("got %v", got)
 	}
 }

@@ -146,7 +146,7 @@ type Answer struct {
 
 // PartHold is for how many node-milliseconds a part's circuit throttled some nodes.
 type PartHold struct {
-	Part   uint32
+	Part   uint32 // or see PacedAs
 	Millis int64
 }
 

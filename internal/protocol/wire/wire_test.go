@@ -63,6 +63,9 @@ func (f filler) fill(v reflect.Value) {
 		*p = Linger{Settle: time.Duration(f.upTo(1<<40 - 1)), Hold: datasheet.Hold(f.upTo(1<<63 - 1))}
 	case *[]Answer:
 		*p = []Answer{*filled[Answer](f)}
+	case *Pace:
+		f.fillKind(v)
+		p.Part &= MaxPacingPart
 	case *Dating:
 		if f.fillKind(v); p.Earliest == 0 {
 			*p = Dating{}
