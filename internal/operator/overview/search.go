@@ -33,7 +33,7 @@ type Search struct {
 	answer api.FoundRuns
 }
 
-// place orders the runs of a search. It has a run's first end, so a correction between two pages does not move it.
+// place orders the runs of a search. It follows a run's billing.Listing, so a correction between two pages does not move it.
 type place struct {
 	day            joblog.Day
 	ended, started int64
@@ -46,10 +46,11 @@ type placedRun struct {
 }
 
 func placeOf(day joblog.Day, r *billing.Record) place {
+	listed := r.Listing()
 	if day == unsavedDay {
-		return place{day, math.MaxInt64, r.Started, r.ID}
+		return place{day, math.MaxInt64, listed.Started, r.ID}
 	}
-	return place{day, r.FirstEnd(), r.Started, r.ID}
+	return place{day, listed.Ended, listed.Started, r.ID}
 }
 
 const placeFormat = "%d %d %d %q %d %d"
@@ -85,7 +86,7 @@ func (s *Search) wants(day joblog.Day) bool {
 // mayFit is a quick test of a record that has not been decoded.
 func (s *Search) mayFit(started int64, encoded []byte) bool {
 	return started < s.until && !slices.ContainsFunc(s.texts, func(text []byte) bool { return !bytes.Contains(encoded, text) }) &&
-		(s.query.Nodes == "" || s.mayHaveNodes(cmp.Or(billing.MembersIn(encoded), billing.Cut)))
+		(s.query.Nodes == "" || s.mayHaveNodes(cmp.Or(billing.NodesIn(encoded), billing.Cut)))
 }
 
 func (s *Search) mayHaveNodes(members string) bool {
@@ -97,7 +98,7 @@ func (s *Search) fits(r *billing.Record) bool {
 	q := &s.query
 	return r.Started < s.until && cmp.Or(r.Ended, math.MaxInt64) >= s.since && r.Ended != r.Started && strings.Contains(cmp.Or(r.Title, r.ID), q.Name) &&
 		cmp.Or(q.User, r.Owner.User) == r.Owner.User && cmp.Or(q.Account, r.Owner.Account) == r.Owner.Account &&
-		(q.Nodes == "" || s.mayHaveNodes(r.Members))
+		(q.Nodes == "" || s.mayHaveNodes(r.AllNodes()))
 }
 
 // Gather fills the page. unsaved has the runs that no record shows as they are, and moved
@@ -105,7 +106,7 @@ func (s *Search) fits(r *billing.Record) bool {
 func (s *Search) Gather(unsaved, moved []billing.Record, days []joblog.Day, sift joblog.Sift) error {
 	byDay, changed, read := map[joblog.Day][]placedRun{}, map[billing.Key]bool{}, map[joblog.Day]bool{}
 	file := func(day joblog.Day, r *billing.Record) {
-		if r.First() > s.saved {
+		if r.Listing().Number > s.saved {
 			day = unsavedDay
 		}
 		byDay[day] = s.shortlist(byDay[day], placedRun{placeOf(day, r), r})
@@ -115,7 +116,7 @@ func (s *Search) Gather(unsaved, moved []billing.Record, days []joblog.Day, sift
 			outdated := changed[r.Key]
 			switch changed[r.Key] = true; {
 			case outdated || !s.fits(&r):
-			case r.Number == 0 || r.Ended == 0:
+			case r.Listing().Number == 0 || r.Ended == 0:
 				file(unsavedDay, &r)
 			default:
 				file(joblog.DayOf(time.UnixMilli(r.FirstEnd())), &r)
@@ -156,8 +157,8 @@ func (s *Search) HideLastRecord(unsaved, moved []billing.Record, days []joblog.D
 	}
 	var last uint64
 	look := func(r *billing.Record) {
-		if r.First() <= s.saved && s.fits(r) {
-			last = max(last, r.First())
+		if number := r.Listing().Number; number <= s.saved && s.fits(r) {
+			last = max(last, number)
 		}
 	}
 	for _, records := range [][]billing.Record{unsaved, moved} {
@@ -205,7 +206,7 @@ func (s *Search) add(runs []placedRun) {
 			return
 		}
 		s.answer.Runs, s.after = append(s.answer.Runs, describeRun(r.Record)), r.place
-		if s.query.Nodes != "" && !s.nodes.Meets(billing.WholePart(r.Members)) {
+		if s.query.Nodes != "" && !s.nodes.Meets(billing.WholePart(r.AllNodes())) {
 			s.answer.Unsure++
 		}
 	}

@@ -62,7 +62,7 @@ func (r *Run) partAfter(recoveries []recovery, saved *Record) *Record {
 		return nil
 	}
 	part := r.record(Period{recoveries[0].At, r.Until})
-	part.Started, part.Repeat = recoveries[0].Date, true
+	part.Started, part.Repeat, part.Succeeds = recoveries[0].Date, true, Listing{}
 	if part.Lasted == 0 {
 		part.Ended = part.Started
 	}

@@ -89,6 +89,8 @@ type Book struct {
 	saved     []Record
 	forgotten []*Run
 	redated   []string // the ids of jobs whose runs have begun, ended or moved
+
+	firstAdded uint64 // the Serial of the first run that it has placed, from format 7 on, or 0
 }
 
 // Image is a Book as it is stored.
@@ -106,7 +108,7 @@ func (b *Book) Image() Image { return Image{Head: b.Head, Runs: b.runs()} }
 func (img *Image) RoomNeeded() (bytes int) {
 	const runSize, partSize = 300, 60 // without their texts and nodes
 	for _, r := range img.Runs {
-		texts := len(r.ID) + len(r.Title) + len(r.Members) + r.Owner.TextSize()
+		texts := len(r.ID) + len(r.Title) + len(r.Members) + len(r.Visited) + r.Owner.TextSize()
 		bytes += runSize + 2*texts + partSize*(len(r.Slices)+len(r.Owed))
 		for _, s := range r.Stays {
 			bytes += partSize + 12*len(s.Nodes)
@@ -218,7 +220,9 @@ func (b *Book) Place(p Placement, date int64) *Run {
 		if at < b.KnownSince {
 			r.UnknownBefore = b.unknownBefore(p, at)
 		}
-		b.insert(r)
+		if b.insert(r); b.Format7 {
+			b.firstAdded = cmp.Or(b.firstAdded, r.Serial)
+		}
 	}
 	b.redated = append(b.redated, r.ID)
 	b.placeEarlierPiece(r, p, at)
@@ -251,8 +255,11 @@ func (b *Book) Place(p Placement, date int64) *Run {
 func (b *Book) relabel(r *Run, p Placement) {
 	ranked := b.Format5 && r.Stays != nil // by markRepeatsOf, which knows better than the job
 	p.Members, p.Repeat = r.Members, p.Repeat && !ranked || r.Repeat
-	if p.Nodes.Size() >= r.MostNodes && (r.Stays == nil || !slices.Equal(p.Nodes, r.lastNodes())) {
-		p.Members = Shorten(p.Hostlist())
+	if r.Stays != nil { // or it may be cut from another run, whose nodes it has had
+		p.Visited = r.Visited
+	}
+	if most := p.Nodes.Size() >= r.MostNodes; r.Stays == nil || !slices.Equal(p.Nodes, r.lastNodes()) && (most || len(p.Nodes.Without(r.lastNodes())) > 0) {
+		b.nameNodes(&p.Label, p.Hostlist(), most)
 	}
 	r.Label = p.Label
 }

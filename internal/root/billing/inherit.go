@@ -201,7 +201,7 @@ func (b *Book) revive(r *Run, i *Inheritance) {
 	r.disturb(r.stayed(r.Period)...)
 	r.From = b.timeOf(i.Started)
 	r.Until = r.From + i.Lasted
-	r.Tag, r.MostNodes, r.Highest = i.Tag, i.Nodes, i.Priority
+	r.Tag, r.MostNodes, r.Highest, r.Succeeds = i.Tag, i.Nodes, i.Priority, i.Succeeds
 	r.Ended, r.EndGuessed, r.Closed = b.DateOf(r.Until), true, b.Now
 	r.Inherited, r.CopiedAt, r.Slices, r.Owed = i.measurement(), r.Until, nil, nil
 	if b.Format5 {

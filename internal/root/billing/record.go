@@ -3,8 +3,6 @@ package billing
 import (
 	"cmp"
 
-	"github.com/fxamacker/cbor/v2"
-
 	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/cause"
 )
@@ -30,19 +28,8 @@ type Label struct {
 	Members  string         `cbor:"6,keyasint"`            // a hostlist of the most nodes that it had, shortened to maxMembers
 	Repeat   bool           `cbor:"22,keyasint,omitempty"` // its job has had an earlier run
 	Range    power.JobRange `cbor:"25,keyasint,omitzero"`  // the last that it had
-}
 
-// MembersIn returns the Members of a record in CBOR, or "" if it cannot find them. It reads no further than that.
-func MembersIn(record []byte) (members string) {
-	const membersKey = 6
-	var skipped cbor.RawMessage
-	for rest := record[min(len(record), 1):]; len(rest) > 0; rest, _ = cbor.UnmarshalFirst(rest[1:], &skipped) { // the map's head and each key take one byte
-		if rest[0] == membersKey {
-			_, _ = cbor.UnmarshalFirst(rest[1:], &members)
-			break
-		}
-	}
-	return members
+	Visited string `cbor:"36,keyasint,omitempty" format:"7"` // as Members, of all the nodes that it has had; empty if those are no others
 }
 
 // Record is what one run of a job got. Once it is saved it never changes: later knowledge makes another, which names it.
@@ -67,6 +54,9 @@ type Record struct {
 
 	// FirstEnded is the end in the run's first record, if a correction has moved it.
 	FirstEnded int64 `cbor:"28,keyasint,omitzero" format:"6"`
+
+	// Succeeds is the place of the run whose start a date has moved to make this one; see Listing.
+	Succeeds Listing `cbor:"37,keyasint,omitzero" format:"7"`
 
 	// NewNames has a bit for each of the owner's names that a repeat has, and none of its job's earlier runs. An archive sets it.
 	NewNames uint8 `cbor:"29,keyasint,omitzero" format:"6"`
@@ -96,11 +86,11 @@ type Record struct {
 func (r *Record) First() uint64 { return cmp.Or(r.Corrects, r.Number) }
 
 // FirstEnd returns the date by which searches order the run. No correction moves it.
-func (r *Record) FirstEnd() int64 { return cmp.Or(r.FirstEnded, r.Ended) }
+func (r *Record) FirstEnd() int64 { return cmp.Or(r.Succeeds.Ended, r.FirstEnded, r.Ended) }
 
 // keepFirstEnd is for a record that takes the place of another.
 func (r *Record) keepFirstEnd(old *Record) {
-	if r.Ended != old.FirstEnd() {
+	if r.Ended != old.FirstEnd() && r.Succeeds.Ended == 0 {
 		r.FirstEnded = old.FirstEnd()
 	}
 }

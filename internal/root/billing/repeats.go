@@ -11,6 +11,7 @@ func (b *Book) followDates() {
 	slices.Sort(ids)
 	for _, id := range slices.Compact(ids) {
 		rest := b.RunsOf(id)
+		b.passListings(rest)
 		b.shareKeptSums(rest)
 		b.returnAsideSums(rest)
 		b.endGapsAtMonthsEnd(rest)
@@ -20,6 +21,7 @@ func (b *Book) followDates() {
 			rest = slices.DeleteFunc(rest, func(r *Run) bool { return r.Owner.MayBe(owner) })
 		}
 	}
+	b.firstAdded = 0
 }
 
 // markRepeatsOf leaves one run that counts as the job. Dates may put a run before the first, or leave the first with no time.

@@ -30,9 +30,9 @@ func (b *Book) Resize(runs []*Run, from, until int64, nodes ranges.Set, hostlist
 		for len(r.Stays)+2 > maxDatedStays {
 			b.fold(r)
 		}
-		if r.resize(region, b.Format7); nodes.Size() > r.MostNodes {
-			r.MostNodes, r.Members = nodes.Size(), Shorten(hostlist)
-		}
+		r.resize(region, b.Format7)
+		b.nameNodes(&r.Label, hostlist, nodes.Size() > r.MostNodes)
+		r.MostNodes = max(r.MostNodes, nodes.Size())
 		if b.Format5 {
 			r.Resized = b.Now
 		}

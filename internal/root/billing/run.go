@@ -85,6 +85,8 @@ type Run struct {
 
 	Outlasted []recovery `cbor:",omitempty"` // those before that of Revival, the oldest first
 
+	Succeeds Listing `cbor:",omitzero" format:"7"` // as in its record
+
 	Saved *Record `cbor:",omitempty"` // its last record
 	Stale int64   `cbor:",omitempty"` // since when it has had an end or a count that no record shows, or 0
 
@@ -302,7 +304,7 @@ func (r *Run) thin(now int64, seams []int64) {
 
 // record describes the part of the run that lies in a period.
 func (r *Run) record(p Period) Record {
-	record := Record{Label: r.Label, Ended: r.Ended, EndGuessed: r.EndGuessed, Nodes: r.MostNodes, Lasted: r.common(p).Length()}
+	record := Record{Label: r.Label, Succeeds: r.Succeeds, Ended: r.Ended, EndGuessed: r.EndGuessed, Nodes: r.MostNodes, Lasted: r.common(p).Length()}
 	record.Sums.Had = r.nodeMillis(p)
 	if record.Charge(r.measured(p, r.paidUntil())); r.EndGuessed && p.From <= r.From {
 		record.Sums.Gap += r.afterGuessedEnd()
