@@ -7,6 +7,7 @@ import (
 
 	"github.com/google/renameio/v2"
 
+	"wattlease/internal/base/durable"
 	"wattlease/internal/base/fileid"
 )
 
@@ -55,5 +56,8 @@ func writeAdminsNote(path string, fingerprints []uint64) error {
 	if err := json.NewEncoder(file).Encode(adminsNote{id, fingerprints}); err != nil {
 		return err
 	}
-	return file.CloseAtomicallyReplace()
+	if err := file.CloseAtomicallyReplace(); err != nil {
+		return err
+	}
+	return durable.SyncName(path)
 }

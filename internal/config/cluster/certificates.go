@@ -15,8 +15,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/google/renameio/v2"
-
+	"wattlease/internal/base/durable"
 	"wattlease/internal/base/text"
 )
 
@@ -182,7 +181,7 @@ func (c *Config) addCA(keyFile string) error {
 		return err
 	}
 	trusted = slices.Concat(trusted, []byte("\n"), encodePEM("CERTIFICATE", ca.Leaf.Raw))
-	if err := renameio.WriteFile(c.CAFile(), trusted, 0o644, renameio.WithTempDir(c.Dir)); err != nil {
+	if err := durable.WriteFile(c.CAFile(), trusted, 0o644); err != nil {
 		return err
 	}
 	return writeNote(keyFile, string(both))

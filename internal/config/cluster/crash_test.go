@@ -25,4 +25,8 @@ func TestNewKeysAndTokensOutlastAPowerCut(t *testing.T) {
 	if got, readErr := ReadToken(path); got != "secret" {
 		t.Errorf("a later token is %q: %v, %v", got, err, readErr)
 	}
+	err = c.NoteCreated()
+	if disk.CutPower(); !c.Created() {
+		t.Errorf("the note of the cluster's creation is lost: %v", err)
+	}
 }

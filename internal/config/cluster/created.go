@@ -4,8 +4,9 @@ import (
 	"fmt"
 	"path/filepath"
 
-	"github.com/google/renameio/v2"
 	"golang.org/x/sys/unix"
+
+	"wattlease/internal/base/durable"
 )
 
 const createdNote = "The roots have created this cluster. While this file is here, --create does nothing.\n"
@@ -30,7 +31,7 @@ func (c *Config) CanNoteCreated() error {
 func (c *Config) NoteCreated() error { return writeNote(c.CreatedFile(), createdNote) }
 
 func writeNote(path, text string) error {
-	return renameio.WriteFile(path, []byte(text), ownerOnly, renameio.WithTempDir(filepath.Dir(path)))
+	return durable.WriteFile(path, []byte(text), ownerOnly)
 }
 
 // MarkFile returns the path of the file that exposes an old copy of a root's data directory. Like

@@ -13,8 +13,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/google/renameio/v2"
-
+	"wattlease/internal/base/durable"
 	"wattlease/internal/base/text"
 	"wattlease/internal/protocol/wire"
 )
@@ -107,5 +106,5 @@ func (c *Config) SetRoots(roots []string) error {
 	if edited := new(Config); edited.parse(data) != nil || !slices.Equal(edited.Roots, roots) {
 		return errors.New("its roots are written in a way that cannot be edited safely")
 	}
-	return renameio.WriteFile(path, data, 0o644, renameio.WithTempDir(filepath.Dir(path)))
+	return durable.WriteFile(path, data, 0o644)
 }

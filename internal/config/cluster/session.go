@@ -14,6 +14,7 @@ import (
 
 	"github.com/google/renameio/v2"
 
+	"wattlease/internal/base/durable"
 	"wattlease/internal/base/text"
 )
 
@@ -75,7 +76,7 @@ func (c *Config) isPlaceOf(session string) bool {
 // WriteSession replaces a file that ReadToken accepts.
 func (c *Config) WriteSession(path, token string) error {
 	write := func(path, content string) error {
-		return renameio.WriteFile(path, []byte(content+"\n"), ownerOnly, renameio.WithTempDir(filepath.Dir(path)), renameio.IgnoreUmask(), renameio.WithStaticPermissions(ownerOnly))
+		return durable.WriteFile(path, []byte(content+"\n"), ownerOnly, renameio.IgnoreUmask(), renameio.WithStaticPermissions(ownerOnly))
 	}
 	if err := write(placesFile(path), strings.Join(c.Roots, "\n")); err != nil {
 		return err

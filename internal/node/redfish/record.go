@@ -13,10 +13,10 @@ import (
 	"path/filepath"
 	"sync"
 
-	"github.com/google/renameio/v2"
 	"golang.org/x/sys/unix"
 
 	"wattlease/internal/base/clock"
+	"wattlease/internal/base/durable"
 	"wattlease/internal/base/filelock"
 	"wattlease/internal/base/power"
 	"wattlease/internal/node/device"
@@ -146,7 +146,7 @@ func (o originals) keep(dir, node string) error {
 	}
 	syncing <- struct{}{}
 	defer func() { <-syncing }()
-	return renameio.WriteFile(originalsPath(dir, node), append(data, '\n'), 0o600, renameio.WithTempDir(dir))
+	return durable.WriteFile(originalsPath(dir, node), append(data, '\n'), 0o600)
 }
 
 // Adopt gives nodes to this machine's next agent. If their original limits have not been copied here, it returns their names.

@@ -10,8 +10,7 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/google/renameio/v2"
-
+	"wattlease/internal/base/durable"
 	"wattlease/internal/base/text"
 	"wattlease/internal/operator/client"
 	"wattlease/internal/root/backup"
@@ -66,7 +65,7 @@ func (cmd *backupCmd) Run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if err := replaceFile(target, file); err != nil {
+		if err := durable.WriteFile(target, file, 0o600); err != nil {
 			// The outer error names a temporary file.
 			return fmt.Errorf("%s cannot be written: %w; name a file in a directory that you can write to", cmd.File, cmp.Or(errors.Unwrap(err), err))
 		}
@@ -87,16 +86,4 @@ func regularFileAt(name string) (string, error) {
 		return "", fmt.Errorf("%s is not a regular file; name one, since a backup is checked before it replaces the last", name)
 	}
 	return filepath.EvalSymlinks(name)
-}
-
-// replaceFile returns once the new file would outlast a power cut.
-func replaceFile(path string, data []byte) error {
-	if err := renameio.WriteFile(path, data, 0o600); err != nil {
-		return err
-	}
-	dir, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
 }

@@ -8,11 +8,9 @@ import (
 	"io/fs"
 	"maps"
 	"os"
-	"path/filepath"
 	"slices"
 
-	"github.com/google/renameio/v2"
-
+	"wattlease/internal/base/durable"
 	"wattlease/internal/node/parts"
 )
 
@@ -56,16 +54,8 @@ func Save(path string, found []parts.Part) error {
 }
 
 func (all saved) store(path string) error {
-	text, _ := json.MarshalIndent(all, "", "  ") // It holds only names and numbers.
-	if err := renameio.WriteFile(path, append(text, '\n'), 0o644); err != nil {
-		return err
-	}
-	// Some firmware keeps a limit through a power cut, so the file's name must last through one too.
-	dir, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	return errors.Join(dir.Sync(), dir.Close())
+	text, _ := json.MarshalIndent(all, "", "  ")              // It holds only names and numbers.
+	return durable.WriteFile(path, append(text, '\n'), 0o644) // Some firmware keeps a limit through a power cut.
 }
 
 // Names returns the parts that some guard has capped, and that have not been restored.
