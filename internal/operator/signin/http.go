@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"net/url"
 	"slices"
@@ -71,14 +72,28 @@ func explain(err error) error {
 }
 
 // post sends a form as this client. Package oauth2 would itself poll until the person approves, and would start without the client's secret.
+//
+// A secret goes in the form if the provider offers that: Dex starts a sign-in with no look at the header, and Okta refuses
+// the header beside the client's id. Others offer both ways, and take only the one that the client was registered with.
 func (p *Provider) post(ctx context.Context, address string, form url.Values, answer any) error {
 	form.Set("client_id", p.config.ClientID)
 	var offered struct {
 		Methods []string `json:"token_endpoint_auth_methods_supported"`
 	}
 	_ = p.oidc.Claims(&offered) // with no list, the standard has the secret in the header
-	inForm := slices.Contains(offered.Methods, "client_secret_post") && !slices.Contains(offered.Methods, "client_secret_basic")
-	if p.config.ClientSecret != "" && inForm {
+	if p.config.ClientSecret != "" && slices.Contains(offered.Methods, "client_secret_post") {
+		err := p.send(ctx, address, form, true, answer)
+		if !isRefusal(err, "invalid_client") || !slices.Contains(offered.Methods, "client_secret_basic") {
+			return err
+		}
+	}
+	return p.send(ctx, address, form, false, answer)
+}
+
+// send puts any secret in the form, or else in the header.
+func (p *Provider) send(ctx context.Context, address string, form url.Values, inForm bool, answer any) error {
+	if inForm {
+		form = maps.Clone(form)
 		form.Set("client_secret", p.config.ClientSecret)
 	}
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, address, strings.NewReader(form.Encode()))
@@ -110,11 +125,23 @@ func (p *Provider) post(ctx context.Context, address string, form url.Values, an
 	return nil
 }
 
+// refusedError is a provider's word on a request that it will not take.
+type refusedError struct {
+	Code  string `json:"error"`
+	Words string `json:"error_description"`
+}
+
+func (e refusedError) Error() string {
+	return fmt.Sprintf("the provider refused: %.100s: %.300s", e.Code, e.Words)
+}
+
+func isRefusal(err error, code string) bool {
+	refused, ok := errors.AsType[refusedError](err)
+	return ok && refused.Code == code
+}
+
 func refusal(status string, body []byte) error {
-	var said struct {
-		Code  string `json:"error"`
-		Words string `json:"error_description"`
-	}
+	var said refusedError
 	_ = json.Unmarshal(body, &said) // then the status is all that is known
 	switch said.Code {
 	case "authorization_pending":
@@ -128,5 +155,5 @@ func refusal(status string, body []byte) error {
 	case "":
 		return fmt.Errorf("the provider answered %.100s", status)
 	}
-	return fmt.Errorf("the provider refused: %.100s: %.300s", said.Code, said.Words)
+	return said
 }

@@ -50,8 +50,14 @@ func Discover(ctx context.Context, config *cluster.SignIn, web *http.Client) (_ 
 func (p *Provider) Start(ctx context.Context) (api.SignInCode, error) {
 	var answer oauth2.DeviceAuthResponse
 	scopes := slices.Sorted(slices.Values(append([]string{oidc.ScopeOpenID}, p.config.Scopes...)))
-	form := url.Values{"scope": {strings.Join(slices.Compact(scopes), " ")}}
-	if err := p.post(ctx, p.oidc.Endpoint().DeviceAuthURL, form, &answer); err != nil {
+	ask := func(scopes []string) error {
+		return p.post(ctx, p.oidc.Endpoint().DeviceAuthURL, url.Values{"scope": {strings.Join(slices.Compact(slices.Clone(scopes)), " ")}}, &answer)
+	}
+	err := ask(scopes)
+	if i := slices.Index(scopes, "groups"); i >= 0 && isRefusal(err, "invalid_scope") { // it is a default, but no standard; Keycloak gives groups without it
+		err = ask(slices.Delete(scopes, i, i+1))
+	}
+	if err != nil {
 		return api.SignInCode{}, err
 	}
 	const usualInterval, usualLife = 5, 600
