@@ -17,6 +17,7 @@ import (
 
 	"wattlease/internal/base/flags"
 	"wattlease/internal/base/logqueue"
+	"wattlease/internal/config/cluster"
 	"wattlease/internal/operator/cli"
 )
 
@@ -48,7 +49,7 @@ func run() int {
 	if err == nil {
 		return 0
 	}
-	fmt.Fprintln(os.Stderr, "wattlease:", err)
+	fmt.Fprintln(os.Stderr, "wattlease:", cluster.HideTokens(err.Error())) // a unit's or a scheduler's log may keep it
 	if coded, ok := errors.AsType[exitError](err); ok {
 		return coded.ExitCode()
 	}

@@ -29,6 +29,16 @@ func ExplainSecretYAML(err error, data []byte) (line int, cause string) {
 	return line, cause
 }
 
+var quotation = regexp.MustCompile("(?s) ?(`.*`|\".*\")")
+
+// ExplainSecretLoad is ExplainSecretYAML for a part of a file that has parsed, and does not fit its type.
+func ExplainSecretLoad(bad *yaml.LoadError) string {
+	return Printable(tag.ReplaceAllString(quotation.ReplaceAllString(bad.Message, ""), "a tagged value"))
+}
+
+// tag matches all but YAML's own. A password that begins with ! is read as one.
+var tag = regexp.MustCompile(`!\S{7,}`)
+
 var plainKey = regexp.MustCompile(`^[A-Za-z][a-z_ -]{0,23}$`)
 
 // Key returns an unknown key of such a file as an error may show it. After a slip, what stands as a key may be the secret.

@@ -5,9 +5,10 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
+
+	"wattlease/internal/testutil/slips"
 )
 
 func TestTheFileForSignInNamesItsFaults(t *testing.T) {
@@ -47,28 +48,9 @@ func TestTheFileForSignInNamesItsFaults(t *testing.T) {
 }
 
 func TestNoSlipInTheFileForSignInQuotesItsSecret(t *testing.T) {
-	const secret = "Zk3f8Qw1xTq9LmN27pRa"
-	lines := []string{"issuer: https://login.example.org", "client_id: wattlease", "client_secret: " + secret, "name_claim: sub", "admin: [admins]"}
-	var slips []func(string) string
-	for mark := range strings.SplitSeq(" |\t|*|&|!|!!|[|{|'|\"|@|%|- |? |\u00a0", "|") {
-		slips = append(slips, func(line string) string { return mark + line }, func(line string) string { return strings.Replace(line, ": ", ": "+mark, 1) })
+	read := func(file string) error {
+		_, err := parseSignIn([]byte(file))
+		return err
 	}
-	for _, colon := range []string{":", " ", "=", " = ", "\n", ":\n", ": a: "} {
-		slips = append(slips, func(line string) string { return strings.Replace(line, ": ", colon, 1) }, func(line string) string { return strings.Replace(line, ": ", colon, 1) + ": x" })
-	}
-	refused := 0
-	for i := range lines {
-		for _, slip := range slips {
-			spoilt := slices.Clone(lines)
-			spoilt[i] = slip(lines[i])
-			if _, err := parseSignIn([]byte(strings.Join(spoilt, "\n"))); err != nil {
-				if refused++; strings.Contains(err.Error(), secret[2:10]) {
-					t.Errorf("%q gives: %v", spoilt[i], err)
-				}
-			}
-		}
-	}
-	if refused < len(lines)*len(slips)/2 {
-		t.Errorf("only %d slips were refused", refused)
-	}
+	slips.Check(t, read, "issuer: https://login.example.org", "client_id: wattlease", "client_secret: "+slips.Secret, "name_claim: sub", "admin: [admins]")
 }

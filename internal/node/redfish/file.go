@@ -162,7 +162,7 @@ func loadKeys(node *yaml.Node, into any, more ...string) error {
 		err = node.Load(into)
 	}
 	if bad, ok := errors.AsType[*yaml.LoadError](err); ok {
-		return fmt.Errorf("line %d: %s", max(bad.Mark.Line, node.Line), text.Printable(bad.Message))
+		return fmt.Errorf("line %d: %s", max(bad.Mark.Line, node.Line), text.ExplainSecretLoad(bad))
 	}
 	return err
 }

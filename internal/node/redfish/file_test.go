@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"wattlease/internal/testutil/slips"
 )
 
 func TestTheFileNamesEachNodesBMCOrSaysWhatIsWrong(t *testing.T) {
@@ -66,4 +68,16 @@ func TestOnlyATrustedBMCGetsThePassword(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestNoSlipInTheFileOfBMCsQuotesAPasswordThatWasPutThere(t *testing.T) {
+	dir := t.TempDir()
+	read := func(file string) error {
+		_, err := parse([]byte(file), dir)
+		return err
+	}
+	for _, key := range []string{"password", "password_file"} {
+		slips.Check(t, read, "user: u", key+": "+slips.Secret, "nodes: a", "address: x")
+		slips.Check(t, read, "user: u", "groups:", "  - nodes: a", "    "+key+": "+slips.Secret, "    address: x")
+	}
 }

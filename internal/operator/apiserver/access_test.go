@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -112,6 +113,37 @@ func (r rig) walk(root int, token, user, role string) {
 		}
 		if !slices.Contains(wanted, status) || c.body == "" && status != wanted[0] {
 			r.t.Errorf("%s, %s %s: got %d %.200s", role, c.path, c.body, status, answer)
+		}
+		if role == api.RoleResearcher && c.path != "/openapi.json" {
+			r.checkFieldsOfResearcher(c.path, answer)
+		}
+		if c.body == "" || strings.Contains(c.body, "dry_run") {
+			continue
+		}
+		dry := strings.Replace(`{"dry_run":true,`+c.body[1:], ",}", "}", 1)
+		if status, answer = r.call(root, token, c.path, dry); !slices.Contains(wanted, status) {
+			r.t.Errorf("%s, %s %s: got %d %.200s", role, c.path, dry, status, answer)
+		}
+		if role == api.RoleResearcher {
+			r.checkFieldsOfResearcher(c.path, answer)
+		}
+	}
+}
+
+// fieldsOfResearchers are those that tell only of the caller and its own jobs. A new field must be looked at before it is added here.
+var fieldsOfResearchers = strings.Fields(`answering by cause code count created departing draw_w energy_j expires gap_s id jobs kind limits
+	mean_draw_w measured_s members message name nodes own peak_draw_w priority role rows running runs setting_w since started status
+	subject text throttled throttled_by throttled_s unmeasured_w until unwitnessed_s user want_w withheld_j`)
+
+var aField = regexp.MustCompile(`"(\w+)":`)
+
+func (r rig) checkFieldsOfResearcher(path, answer string) {
+	for _, empty := range []string{`"revision":0`, `"machine_j":null`, `"machine_unmeasured_s":0,`, `"outside_jobs_j":null`} {
+		answer = strings.ReplaceAll(answer, empty, "")
+	}
+	for _, field := range aField.FindAllStringSubmatch(answer, -1) {
+		if !slices.Contains(fieldsOfResearchers, field[1]) {
+			r.t.Errorf("%s gives a researcher the field %s: %.300s", path, field[1], answer)
 		}
 	}
 }

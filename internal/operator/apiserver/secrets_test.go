@@ -3,11 +3,15 @@ package apiserver_test
 import (
 	"fmt"
 	"net/http"
+	"regexp"
 	"strings"
 	"testing"
 
 	"wattlease/internal/operator/api"
 )
+
+// aText matches a value in a query, or a string in a body.
+var aText = regexp.MustCompile(`(?:=|[:[]")([^"& ]+)`)
 
 func TestASecretThatIsGivenByMistakeIsWrittenNowhere(t *testing.T) {
 	withProvider(t, func(t *testing.T, r rig, p *provider) {
@@ -25,9 +29,17 @@ func TestASecretThatIsGivenByMistakeIsWrittenNowhere(t *testing.T) {
 					}
 				}
 			}
+			for _, c := range calls { // in each text of each call, in turn
+				for _, at := range aText.FindAllStringSubmatchIndex(c.path+" "+c.body, -1) {
+					whole := c.path + " " + c.body
+					path, body, _ := strings.Cut(whole[:at[2]]+secret+whole[at[3]:], " ")
+					r.call(1, r.AdminToken, path, body)
+					r.call(2, viewer, path, body)
+				}
+			}
 		}
 		written := r.Log.String() + string(machines{r.Cluster, t}.backUp())
-		for _, path := range []string{"/v1/history?limit=100", "/v1/jobs"} {
+		for _, path := range []string{"/v1/history?limit=1000", "/v1/jobs"} {
 			written += r.want(1, viewer, path, "", http.StatusOK, "HIDDEN_TOKEN")
 		}
 		for _, secret := range secrets {

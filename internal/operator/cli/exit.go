@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"wattlease/internal/base/text"
+	"wattlease/internal/config/cluster"
 	"wattlease/internal/operator/api"
 	"wattlease/internal/operator/client"
 )
@@ -40,6 +41,7 @@ func Report(err error, asJSON bool) error {
 		return nil
 	}
 	failure := classify(err)
+	failure = &exitError{failure.Code, cluster.HideTokens(failure.Message)}
 	printedProgress := failure.Code == exitNotEnforced || failure.Code == exitReplaced || failure.Code == exitForgotten
 	if asJSON && !printedProgress {
 		_ = printJSON(os.Stdout, failure) // the failure itself matters more

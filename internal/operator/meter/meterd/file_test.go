@@ -1,6 +1,7 @@
 package meterd
 
 import (
+	"encoding/pem"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -13,6 +14,7 @@ import (
 
 	"wattlease/internal/operator/meter"
 	"wattlease/internal/operator/meter/source"
+	"wattlease/internal/testutil/slips"
 )
 
 func write(t *testing.T, dir, name, content string) string {
@@ -138,5 +140,31 @@ func TestASecretGoesOnlyToTheServerThatTheFileNames(t *testing.T) {
 	}
 	if first, second := <-seen, <-seen; first != "Bearer s3cret" || second != "" {
 		t.Errorf("the server got %q, and the one that it led to got %q", first, second)
+	}
+}
+
+func TestNoSlipInTheFileOfMetersQuotesASecretThatWasPutThere(t *testing.T) {
+	dir := t.TempDir()
+	read := func(file string) error {
+		_, err := Load(write(t, dir, FileName, file))
+		return err
+	}
+	const top = "meters:\n  - name: a\n    includes_nodes: false\n    other_most: 4MW\n    other_rise: 1MW"
+	for _, key := range []string{"community", "community_file"} {
+		slips.Check(t, read, top, "    snmp:", "      address: x", "      "+key+": "+slips.Secret, "      oid: .1.3", "      scale: 1W")
+	}
+	for _, line := range []string{"token: " + slips.Secret, "token_file: " + slips.Secret, "url: http://u:" + slips.Secret + "@x"} {
+		slips.Check(t, read, top, "    prometheus:", "      "+line, "      query: w", "      scale: 1W")
+		slips.Check(t, read, top, "    prometheus:", "      "+line, "      url: https://x", "      query: w", "      scale: 1W")
+	}
+}
+
+func TestAnAuthorityThatWindowsHasSavedIsRead(t *testing.T) {
+	server := httptest.NewTLSServer(nil)
+	server.Close()
+	p := parser{dir: t.TempDir()}
+	write(t, p.dir, "ca.pem", "\ufeff"+string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw})))
+	if _, err := p.authority("ca.pem"); err != nil {
+		t.Error(err)
 	}
 }

@@ -40,7 +40,7 @@ func (m *mistakes) section(node *yaml.Node, what string, keys ...string) *sectio
 	if node = resolve(node); node.Kind != yaml.MappingNode {
 		m.add(s.line, "%s must be a mapping, written key: value", what)
 	} else if bad, failed := errors.AsType[*yaml.LoadError](node.Load(&s.values)); failed {
-		m.add(max(bad.Mark.Line, s.line), "%s: %s", what, bad.Message)
+		m.add(max(bad.Mark.Line, s.line), "%s: %s", what, text.ExplainSecretLoad(bad))
 	}
 	for _, key := range slices.Sorted(maps.Keys(s.values)) {
 		s.require(!slices.Contains(keys, key+"_file"), key, "a secret is kept out of this file: put it in one of its own, and name that with %s_file", key)

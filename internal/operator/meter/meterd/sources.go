@@ -10,7 +10,6 @@ import (
 	"math"
 	"net"
 	"net/url"
-	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -18,6 +17,7 @@ import (
 	"strings"
 	"time"
 
+	"wattlease/internal/base/text"
 	"wattlease/internal/config/cluster"
 	"wattlease/internal/operator/meter"
 	"wattlease/internal/operator/meter/source"
@@ -190,7 +190,7 @@ func (p *parser) secret(path string) (string, error) {
 }
 
 func (p *parser) authority(path string) (*x509.CertPool, error) {
-	pem, err := os.ReadFile(p.path(path))
+	pem, err := text.Read(p.path(path))
 	pool := x509.NewCertPool()
 	if err == nil && !pool.AppendCertsFromPEM(pem) {
 		return nil, fmt.Errorf("%s holds no certificate in PEM", p.path(path))
