@@ -226,6 +226,8 @@ type EnclaveReadings struct {
 	States   string   `json:"states" doc:"A letter a node: o for ok, t for throttled, d for departing, s for silent"`
 	SettingW []int64  `json:"setting_w"`
 	DrawW    []*int64 `json:"draw_w" doc:"null for a silent node"`
+
+	Quarantined string `json:"quarantined,omitempty" doc:"A hostlist of the members with a device in quarantine"`
 }
 
 // Job describes an announced job.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"time"
 
 	"wattlease/internal/operator/api"
 	"wattlease/internal/operator/overview"
@@ -48,7 +49,7 @@ func (s *server) ownJob(ctx context.Context, user string, in *jobQuery) (*answer
 	return encode(report), err
 }
 
-// findOwnJob takes an id, or else the name of a running job. A scheduler may give an id again, so each run has its own user.
+// findOwnJob takes an id, or else the name of a job; running ones come first. A scheduler may give an id again, so each run has its own user.
 func (s *server) findOwnJob(ctx context.Context, user, word string) (api.JobReport, error) {
 	runs, err := s.runsOf(ctx, word, user)
 	if err == nil && len(runs) == 0 {
@@ -59,6 +60,9 @@ func (s *server) findOwnJob(ctx context.Context, user, word string) (api.JobRepo
 		})
 		if err == nil && len(ids) == 0 {
 			ids, err = s.endedPartsOf(ctx, user, word)
+		}
+		if err == nil && len(ids) == 0 {
+			ids, err = s.endedByName(ctx, user, word)
 		}
 		if len(ids) > 1 {
 			return api.JobReport{}, problemf(api.CodeNotFound, "%d of your jobs go by %q; ask for one by its id: %s", len(ids), word, listIDs(ids))
@@ -71,9 +75,26 @@ func (s *server) findOwnJob(ctx context.Context, user, word string) (api.JobRepo
 		return api.JobReport{}, err
 	}
 	if len(runs) == 0 {
-		return api.JobReport{}, problemf(api.CodeNotFound, "%s has no job %.100q that runs, or %s; see `wattlease job list --since 7d`", user, word, s.hasEndedLately())
+		return api.JobReport{}, problemf(api.CodeNotFound,
+			"%s has no job %.100q that runs, none of that name from the last day, and none with that id that %s; search for older ones, as with `wattlease job list --since 7d`", user, word, s.hasEndedLately())
 	}
 	return overview.DescribeJob(runs), nil
+}
+
+// endedByName returns the ids of a user's jobs of the last day with that name. A longer search would make each typing error cost seconds.
+func (s *server) endedByName(ctx context.Context, user, name string) (ids []string, _ error) {
+	query := api.RunQuery{User: user, Name: name, Since: s.root.Now().Add(-24 * time.Hour), Limit: 1000}
+	var found api.FoundRuns
+	err := s.searchRuns(ctx, &query, func(page api.FoundRuns) { found = page })
+	for _, run := range found.Runs {
+		if run.Name == name && !slices.Contains(ids, run.ID) {
+			ids = append(ids, run.ID)
+		}
+	}
+	if err == nil && len(ids) == 0 && found.Next != "" {
+		err = problemf(api.CodeNotFound, "too many of your jobs have %.100q in their names; ask for one by its id", name)
+	}
+	return ids, err
 }
 
 // endedPartsOf returns the first few of a user's tasks of an array, or parts of a heterogeneous job.

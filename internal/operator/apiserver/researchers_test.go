@@ -115,6 +115,13 @@ func TestAResearcherFindsItsEndedArrayAndItsJobUnderAReusedID(t *testing.T) {
 		if answer := r.want(1, token, "/v1/job?id=8", "", http.StatusNotFound, "8_1, 8_2"); strings.Contains(answer, "8_3") {
 			t.Errorf("got %s", answer)
 		}
+		if answer := r.want(1, token, "/v1/why?subject=train", "", http.StatusNotFound, "3 of your jobs"); strings.Contains(answer, "8_3") {
+			t.Errorf("got %s", answer)
+		}
+		r.startJob("ana", "9", "fold", "n001", api.JobRange{})
+		time.Sleep(time.Second)
+		r.endJobs("9")
+		r.want(1, token, "/v1/why?subject=fold", "", http.StatusOK, `"subject":"9"`)
 	})
 }
 

@@ -22,19 +22,24 @@ func (s *server) captureUnsaved() (rootd.Unsaved, error) {
 	return read(), nil
 }
 
-// findRuns reads the book before the archive, so a run whose record is saved in between is in both, and never in neither.
 func (s *server) findRuns(ctx context.Context, in *api.RunQuery) (a *answer[api.FoundRuns], err error) {
 	if in.Nodes, err = s.wiredTo(ctx, in.Nodes); err != nil {
 		return nil, err
 	}
+	err = s.searchRuns(ctx, in, func(found api.FoundRuns) { a = encode(found).ready() })
+	return a, err
+}
+
+// searchRuns calls take within the caller's turn. It reads the book before the archive, so a run whose record is saved in between is in both, and never in neither.
+func (s *server) searchRuns(ctx context.Context, in *api.RunQuery, take func(api.FoundRuns)) error {
 	unsaved, err := s.unsaved.fresh(ctx)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	if err := s.root.Jobs().AwaitWhole(ctx); err != nil {
-		return nil, unreadable(err)
+		return unreadable(err)
 	}
-	err = s.inTurn(ctx, func() error {
+	return s.inTurn(ctx, func() error {
 		search, err := overview.NewSearch(*in, unsaved.LastRecord, joblog.DayOf(s.root.Now())) // it expands the hostlist
 		if err != nil {
 			return problemf(api.CodeInvalid, "%v", err)
@@ -43,10 +48,9 @@ func (s *server) findRuns(ctx context.Context, in *api.RunQuery) (a *answer[api.
 		if err != nil {
 			return unreadable(err)
 		}
-		a = encode(found).ready()
+		take(found)
 		return nil
 	})
-	return a, err
 }
 
 func searchArchive(fresh overview.Search, unsaved []billing.Record, archive *joblog.Keeper, onlyOwn bool) (found api.FoundRuns, _ error) {

@@ -201,11 +201,15 @@ func (d *Detail) Readings() api.Readings {
 		listed := d.byEnclave[e.Name]
 		r := api.EnclaveReadings{Name: e.Name, Members: listed.hostlist(), SettingW: make([]int64, e.nodes), DrawW: make([]*int64, e.nodes)}
 		states := make([]byte, e.nodes)
+		var quarantined group
 		for k, place := range listed.order() {
 			m := d.inEnclave[i][place]
 			states[k], r.SettingW[k], r.DrawW[k] = m.state()[0], int64(m.Setting), m.draw()
+			if d.doubtOf(m) == api.DeviceQuarantined {
+				quarantined = append(quarantined, m)
+			}
 		}
-		r.States = string(states)
+		r.States, r.Quarantined = string(states), quarantined.hostlist()
 		readings.Enclaves[i] = r
 	}
 	return readings

@@ -183,3 +183,19 @@ func TestAPreviewOfAStartNamesTheJobThatHadTheNodesAlone(t *testing.T) {
 		t.Errorf("the jobs are listed with these nodes: %v", nodes)
 	}
 }
+
+func TestAPreviewInADipSaysWhatTheChangeWouldCostAfterIt(t *testing.T) {
+	d := crowded("1", "2", "3")
+	d.Cap = 90_000
+	for i := range d.members {
+		d.members[i].Swing, d.members[i].Want = wire.Swing{From: 3000, To: 1400}, 1400
+	}
+	cut := state.Request{Kind: state.SetCap, Watts: 60_000}
+	expectAfter(t, d, cut, nil)
+	if note := d.NoteOfDips(&cut, nil); !strings.Contains(note, "30 nodes are in a dip") || !strings.Contains(note, "about 30.0") {
+		t.Errorf("a cut has the note %q", note)
+	}
+	if note := d.NoteOfDips(&state.Request{Kind: state.SetCap, Watts: 91_000}, nil); note != "" {
+		t.Errorf("a raise has the note %q", note)
+	}
+}

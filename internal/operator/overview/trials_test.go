@@ -56,3 +56,12 @@ func TestNodesAreNotCalledSilentBeforeTheirManagerIsHeard(t *testing.T) {
 		t.Errorf("got %+v", got)
 	}
 }
+
+func TestReadingsNameTheNodesInQuarantine(t *testing.T) {
+	d := crowded("1", "2", "3")
+	tried := d.members[3].name
+	d.untested = map[string]power.Watts{tried: 2000}
+	if got := d.Readings().Enclaves[0].Quarantined; got != tried {
+		t.Errorf("got %q", got)
+	}
+}

@@ -38,7 +38,10 @@ func (s *script) on(path string, a answer) {
 
 func (s *script) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	s.mu.Lock()
-	value := s.answers[r.URL.Path](r)
+	var value any = api.Problem{Status: http.StatusNotFound, Code: api.CodeNotFound, Message: "the script has no answer for " + r.URL.Path}
+	if a := s.answers[r.URL.Path]; a != nil {
+		value = a(r)
+	}
 	s.mu.Unlock()
 	w.Header().Set("Content-Type", "application/json")
 	if problem, ok := value.(api.Problem); ok {

@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"wattlease/internal/base/calendar"
 	"wattlease/internal/base/power"
 	"wattlease/internal/testutil/allocated"
 )
@@ -92,6 +93,24 @@ func TestTheHistorySaysWhatAChangeReplaced(t *testing.T) {
 		s.Apply(s.Revision+1, Command{Request: &step.Request})
 		if got := s.History[len(s.History)-1]; got.Was != step.was {
 			t.Errorf("%s: was %q, want %q (%v)", step.Kind, got.Was, step.was, got.Result.Refusal)
+		}
+	}
+}
+
+func TestTheHistoryGivesTheOldValueOfEachTermThatALimitsChangeNames(t *testing.T) {
+	const noon = 1_800_014_400
+	limit := &NamedLimit{Watts: 150_000, Times: Times{From: noon, Until: noon + 3600, Zone: "UTC"}}
+	for want, r := range map[string]Request{
+		"150kW":                      {Watts: 140_000, Times: &Times{}},
+		"until 2027-01-15 13:00 UTC": {Times: &Times{For: 7200, Zone: "UTC"}},
+		"150kW, with no ramp":        {Watts: 140_000, Ramp: 1000},
+		"mon-sun, all day":           {Times: &Times{Daily: &calendar.Hours{Start: 60, End: 120}}},
+		"from 2027-01-15 12:00 UTC":  {Times: &Times{From: noon + 60}},
+	} {
+		s := New()
+		s.format, s.Schedule.Limits, r.Kind = Format7, []NamedLimit{*limit}, ChangeLimit
+		if got := s.former(&r); got != want {
+			t.Errorf("it was %q, want %q", got, want)
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"wattlease/internal/base/calendar"
 	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/hostlist"
 	"wattlease/internal/base/power"
@@ -37,7 +38,33 @@ func wasRamp(s *State, _ *Request) string {
 
 func wasNamedLimit(s *State, r *Request) string {
 	limit, _ := s.Schedule.Limit(r.Name)
-	return wattsIfAny(limit.Watts)
+	if r.Kind != ChangeLimit || s.Format() < Format7 {
+		return wattsIfAny(limit.Watts)
+	}
+	return formerTerms(&limit, r)
+}
+
+// formerTerms lists those of a limit's terms that a request names. Times are in UTC, since roots' tables of zones may differ.
+func formerTerms(l *NamedLimit, r *Request) string {
+	t, hours := cmp.Or(r.Times, &Times{}), cmp.Or(l.Daily, &calendar.Hours{})
+	date := func(seconds int64) string { return calendar.Format(time.Unix(seconds, 0).UTC()) }
+	var terms []string
+	add := func(named bool, words string) {
+		if named {
+			terms = append(terms, words)
+		}
+	}
+	add(r.Watts != 0, wattsIfAny(l.Watts))
+	add(t.From != 0, "from "+date(l.From))
+	add((t.Until != 0 || t.For != 0) && l.Until == calendar.Forever, "with no end")
+	add((t.Until != 0 || t.For != 0) && l.Until != calendar.Forever, "until "+date(l.Until))
+	add(t.Daily != nil, hours.Days.String())
+	add(t.Daily != nil && hours.AllDay(), "all day")
+	add(t.Daily != nil && !hours.AllDay(), hours.String())
+	add(t.Zone != "" && l.Zone != "" && t.Zone != l.Zone, "in the zone "+l.Zone)
+	add(r.Ramp != 0 && l.Ramp == 0, "with no ramp")
+	add(r.Ramp != 0 && l.Ramp != 0, fmt.Sprintf("with a ramp of %v", l.Ramp))
+	return strings.Join(terms, ", ")
 }
 
 func wasLoad(s *State, r *Request) string {

@@ -15,10 +15,11 @@ const PASSING = ["not_leader", "unknown", "rate_limited", "late"];
 
 /** A root's final answer that is not a success. */
 export class Problem extends Error {
-  /** @param {{code: string, message: string, revision?: number, now_ms?: number}} body */
+  /** @param {{code: string, message: string, cause?: string, revision?: number, now_ms?: number}} body */
   constructor(body) {
     super(body.message);
     this.code = body.code;
+    this.sessionCause = body.cause;
     this.revision = body.revision;
     this.nowMs = body.now_ms;
   }

@@ -75,7 +75,7 @@ export class ChangeDialog {
   /** What was previewed, which alone can be confirmed. @type {Request & {path: string, body: {request_id: string}} | undefined} */
   #request;
 
-  /** @param {import("./api.js").Client} client @param {() => void} onChange */
+  /** @param {import("./api.js").Client} client @param {() => Promise<void>} onChange Refreshes the page. */
   constructor(client, onChange) {
     this.#client = client;
     this.#onChange = onChange;
@@ -223,8 +223,8 @@ export class ChangeDialog {
       if (!(error instanceof Problem)) throw error;
       this.#forget();
       throw new Error(`Refused, and nothing was changed: ${error.message}`, { cause: error });
-    }).finally(this.#onChange);
+    }).finally(() => void this.#onChange());
     this.#dialog.close();
-    follow(this.#client, saved.revision, subject, limit).then(this.#onChange);
+    follow(this.#client, saved.revision, subject, this.#onChange, limit).then(this.#onChange);
   }
 }

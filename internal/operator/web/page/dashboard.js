@@ -41,11 +41,16 @@ export function startDashboard(client, mayChange, onError) {
     dialog?.offerRange(undefined);
     detailFeed.refresh();
   };
+  /** Returns once the page has a status that was asked for after this call. */
+  const refreshAll = () => {
+    feeds.slice(1).forEach((feed) => feed.refresh());
+    return statusFeed.reloaded();
+  };
   const chart = new Chart();
   const map = new NodeMap(select);
   const tree = new CircuitTree((name) => selectBelow(name, "circuit"));
   const detail = new Detail(client, map, () => ({ jobs, circuits: tree.all }), select);
-  const dialog = mayChange ? new ChangeDialog(client, () => feeds.forEach((feed) => feed.refresh())) : undefined;
+  const dialog = mayChange ? new ChangeDialog(client, refreshAll) : undefined;
   /** The lists are under the map, which may be out of sight. @type {typeof select} */
   const selectBelow = (name, kind, run) => {
     select(name, kind, run);
@@ -73,7 +78,7 @@ export function startDashboard(client, mayChange, onError) {
     const readings = await client.call("/v1/readings");
     map.setRange(readings.min_w, readings.max_w);
     map.show(readings.enclaves);
-    showThrottled(readings.enclaves);
+    showThrottled(readings.enclaves, status);
     return readings.time;
   }, onError);
   const detailFeed = new Feed("details", 2000, async () => {

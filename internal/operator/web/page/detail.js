@@ -37,6 +37,12 @@ const hardware = (h) => `${watts(h.min_w)} to ${watts(h.max_w)}, ${h.device}`;
 /** @param {{address?: string, reserved_w: number}} m */
 const machine = (m) => `${m.address ?? "unknown address"}, ${watts(m.reserved_w)} reserved`;
 
+/** As `node list` has it. @param {import("./types").Node} node */
+function nodeState({ state, doubt }) {
+  const text = doubt && ["ok", "throttled"].includes(state) ? doubt : state + (doubt ? ` (${doubt})` : "");
+  return { text, className: ["ok", "throttled", "testing", "off"].includes(text) ? "" : "bad" };
+}
+
 /** @param {import("./types").JobReport} run @param {string[]} notes @returns {View} */
 function endedRun(run, notes) {
   return { title: `Job ${jobLabel(run.id, run.name)}, which has ended`, notes, facts: { Nodes: count(run.nodes), ...jobFacts(run) } };
@@ -148,7 +154,7 @@ export class Detail {
     const { job, circuit } = node;
     const enclave = node.enclave + (node.moving_to ? `, moving to ${node.moving_to}` : "");
     const facts = {
-      State: { text: node.state, className: ["ok", "throttled", "off"].includes(node.state) ? "" : "bad" },
+      State: nodeState(node),
       Draw: wattsOrUnknown(node.draw_w),
       Setting: watts(node.setting_w),
       Want: wattsOrUnknown(node.want_w),

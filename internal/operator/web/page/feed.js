@@ -18,6 +18,8 @@ export class Feed {
   #busy = false;
   #again = false;
   #timer = 0;
+  /** Those who wait for a load that has yet to begin. @type {(() => void)[]} */
+  #waiting = [];
 
   /**
    * @param {string} name
@@ -38,6 +40,14 @@ export class Feed {
     return Math.abs(Date.now() - this.freshAt) > this.everyMs + GRACE_MS;
   }
 
+  /** Refreshes, and returns when that load has ended, even if it failed. @returns {Promise<void>} */
+  reloaded() {
+    return new Promise((resolve) => {
+      this.#waiting.push(resolve);
+      this.refresh();
+    });
+  }
+
   /** Loads now, or as soon as the load under way has ended. */
   async refresh() {
     clearTimeout(this.#timer);
@@ -45,6 +55,7 @@ export class Feed {
     if (this.#busy || document.hidden) return;
     this.#busy = true;
     const started = performance.now();
+    const waiting = this.#waiting.splice(0);
     try {
       const version = await this.#load();
       if (!version || version !== this.#version) this.freshAt = Date.now();
@@ -55,6 +66,7 @@ export class Feed {
       this.#onError(error);
     }
     this.#busy = false;
+    waiting.forEach((resolve) => resolve());
     const period = this.problem ? Math.min(this.everyMs, RETRY_MS) : this.everyMs;
     const rest = Math.max(period - (performance.now() - started), period / 4);
     this.#timer = setTimeout(() => this.refresh(), this.#again ? 0 : rest);

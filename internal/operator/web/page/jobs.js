@@ -18,11 +18,12 @@ export const shortJobLabel = (id, name) => shorten(jobLabel(id, name), 40);
  */
 export function showJobs(jobs, onSelect) {
   const throttled = jobs.filter((job) => job.throttled > 0);
-  const listed = element("all-jobs", HTMLInputElement).checked ? jobs : throttled;
+  const all = element("all-jobs", HTMLInputElement).checked;
+  const listed = all ? jobs : throttled;
   const cut = listed.length > JOB_ROWS ? `; the largest ${JOB_ROWS} are listed` : "";
   const silent = throttled.filter((job) => !job.answering).length;
   const unknown = silent ? `, and perhaps ${count(silent)} whose nodes are all silent` : "";
-  setText(byId("jobs-note"), `${count(throttled.length - silent)} of ${counted(jobs.length, "job")}${unknown}${cut}`);
+  setText(byId("jobs-note"), `${all ? "throttled: " : ""}${count(throttled.length - silent)} of ${counted(jobs.length, "job")}${unknown}${cut}`);
   setRows(byId("jobs"), listed.toSorted((a, b) => b.nodes - a.nodes || a.id.localeCompare(b.id)).slice(0, JOB_ROWS).map((job) => ({
     key: job.id,
     cells: [

@@ -1,6 +1,7 @@
 // What the dialog asks for when it adds, changes or removes a named limit, or sets the ramp or a job's range.
 import { exactWatts, watts } from "../plot/format.js";
 import { exponentOf, isShare, readDigits, readSeconds, readWatts, typed } from "./amount.js";
+import { meterReading } from "./readings.js";
 import { describeRamp, presentCap } from "./schedule.js";
 
 /** @typedef {import("./change.js").Target} Target */
@@ -17,6 +18,12 @@ function readPower() {
 
 /** Silent nodes count at their settings, which gives only a bound. @param {import("./types").Usage} u */
 const drawOf = (u) => (u.unmeasured_w ? `between ${watts(u.draw_w - u.unmeasured_w)} and ${watts(u.draw_w)}` : watts(u.draw_w));
+
+/** @param {number} [loadsW] @param {number} [meterW] */
+function loadsNote(loadsW, meterW) {
+  const meter = meterW ? ` The meter reads ${watts(meterW)} in all.` : "";
+  return loadsW ? ` A limit covers the other loads too, which count for ${watts(loadsW)}.${meter}` : "";
+}
 
 const DAY_S = 86400;
 
@@ -65,8 +72,8 @@ export function newLimit(status, circuit) {
     title: "Add a limit", label: "Hold the draw to", path: "/v1/limits/add", unit: circuit?.limit_w ?? status.former_w ?? status.cap_w, button: circuit ? "limit-circuit" : "add-limit",
     parts: ["name", "share", "times", ...(status.circuits ? ["circuit"] : [])], circuit: circuit?.name,
     now: circuit
-      ? `The circuit's own limit is ${exactWatts(circuit.limit_w)}, and it draws ${drawOf(circuit)}. The lowest limit wins.`
-      : `The cap is ${presentCap(status)}, and the machine draws ${drawOf(status)}. The lowest limit wins.`,
+      ? `The circuit's own limit is ${exactWatts(circuit.limit_w)}, and it draws ${drawOf(circuit)}.${loadsNote(circuit.load_w)} The lowest limit wins.`
+      : `The cap is ${presentCap(status)}, and the machine draws ${drawOf(status)}.${loadsNote(status.loads_w, meterReading(status))} The lowest limit wins.`,
     read() {
       const name = typed("limit-name");
       const body = { name, circuit: typed("limit-on") || undefined, ...readPower(), ...readTimes(Intl.DateTimeFormat().resolvedOptions().timeZone) };
@@ -96,9 +103,11 @@ export function removedLimit(l) {
 export function newRamp(status) {
   return {
     title: "Set the ramp", label: "The draw may rise each minute by", path: "/v1/ramp", unit: status.former_w ?? status.cap_w, button: "change-ramp", parts: ["band"],
-    now: status.ramp_w_per_min ? `It is ${describeRamp(status)} now. 0 turns it off.` : "It is off, so the draw may rise at once.",
+    now: status.ramp_w_per_min ? `It is ${describeRamp(status)} now. 0 turns it off.${status.band_w ? " A band that you leave empty stays as it is, and 0 is none." : ""}` : "It is off, so the draw may rise at once.",
     read() {
-      const body = { ramp_w_per_min: readWatts("change-amount", "change-unit"), band_w: typed("ramp-band") ? readWatts("ramp-band", "change-unit") : 0 };
+      const rate = readWatts("change-amount", "change-unit");
+      const keptBand = rate ? status.band_w ?? 0 : 0;
+      const body = { ramp_w_per_min: rate, band_w: typed("ramp-band") ? readWatts("ramp-band", "change-unit") : keptBand };
       return body.ramp_w_per_min ? { body, confirm: `Set the ramp to ${describeRamp(body)}`, subject: "The ramp" } : { body, confirm: "Turn the ramp off", subject: "The ramp's end" };
     },
   };

@@ -8,6 +8,13 @@ import { startResearcher } from "./researcher.js";
 const TOKEN = "token";
 const SIGNED_OUT = "signed-out";
 
+/** By the cause of a session's refusal. The roots' own words tell what to do on the command line. @type {Record<string, string | undefined>} */
+const SESSION_ENDS = {
+  session_over: "Your session has ended or expired. Sign in again.",
+  session_recovered: "Your session ended when the roots were recovered. Sign in again once an admin has confirmed the recovery, or paste an admin's token.",
+  session_rehearsed: "These roots are a rehearsal, and take no session of the live cluster's. Paste an admin's token.",
+};
+
 /**
  * Reloading leaves nothing of the last account's data behind. The page's own root may be slow to
  * serve it again, so the data is hidden first, and no later refusal starts the reload anew.
@@ -76,6 +83,15 @@ async function accountOf(client) {
 }
 
 /** @param {string} token */
+const isSession = (token) => token.startsWith("wls_");
+
+/** @param {unknown} error @param {string} token */
+function whyRefused(error, token) {
+  if (!(error instanceof Problem && error.code === "unauthorized" && isSession(token))) return messageOf(error);
+  return SESSION_ENDS[error.sessionCause ?? ""] ?? "Your session is no longer valid. Sign in again.";
+}
+
+/** @param {string} token */
 async function signIn(token) {
   if (!/^[!-~]+$/.test(token)) return signOut("That is not a token: it has no spaces and only ASCII characters. Paste it again.");
   const client = await connect(token);
@@ -83,12 +99,12 @@ async function signIn(token) {
   let leaving = false;
   byId("sign-out").onclick = () => {
     leaving = true;
-    return token.startsWith("wls_") ? endSession(client) : signOut("");
+    return isSession(token) ? endSession(client) : signOut("");
   };
   const onError = (/** @type {unknown} */ error) => {
-    if (!leaving && error instanceof Problem && ["unauthorized", "forbidden"].includes(error.code)) signOut(error.message);
+    if (!leaving && error instanceof Problem && ["unauthorized", "forbidden"].includes(error.code)) signOut(whyRefused(error, token));
   };
-  const account = await accountOf(client).catch((error) => signOut(messageOf(error)));
+  const account = await accountOf(client).catch((error) => signOut(whyRefused(error, token)));
   if (!account) return;
   setText(byId("who"), `${account.name} (${account.role})`);
   if (account.role === "researcher") return startResearcher(client, onError);

@@ -8,12 +8,13 @@ import { wattsOrUnknown } from "./readings.js";
 
 /** @typedef {import("./types").EnclaveReadings & {names: string[]}} Enclave */
 
-/** By the letters of the API's readings. @type {Record<string, {name: string, colour: string}>} */
+/** By the letters of the API's readings, and one more. @type {Record<string, {name: string, colour: string}>} */
 const STATES = {
   o: { name: "ok", colour: "--blue" },
   t: { name: "throttled", colour: "--orange" },
   d: { name: "departing", colour: "--red" },
   s: { name: "silent", colour: "--ink" },
+  q: { name: "quarantined", colour: "--purple" },
 };
 
 /** The paint of the nodes that are not picked out. It is no state's, so an idle node among them still shows. */
@@ -24,6 +25,13 @@ const SHADES = 8;
 
 /** @type {Record<string, number | undefined>} */
 const ARROWS = { ArrowLeft: -1, ArrowRight: 1, ArrowUp: -ACROSS, ArrowDown: ACROSS };
+
+/** A quarantine takes the place of "ok" and "throttled", as in `node list`. @param {Enclave} enclave @returns {Enclave} */
+function withQuarantines(enclave) {
+  if (!enclave.quarantined) return enclave;
+  const quarantined = new Set(expand(enclave.quarantined));
+  return { ...enclave, states: enclave.states.replace(/[ot]/g, (letter, node) => (quarantined.has(enclave.names[node]) ? "q" : letter)) };
+}
 
 export class NodeMap {
   #canvas = element("map", HTMLCanvasElement);
@@ -62,7 +70,7 @@ export class NodeMap {
   /** @param {import("./types").EnclaveReadings[]} readings */
   show(readings) {
     const known = new Map(this.#all.map((enclave) => [enclave.members, enclave.names]));
-    this.#all = readings.map((enclave) => ({ ...enclave, names: known.get(enclave.members) ?? expand(enclave.members) }));
+    this.#all = readings.map((enclave) => withQuarantines({ ...enclave, names: known.get(enclave.members) ?? expand(enclave.members) }));
     this.#draw();
   }
 
@@ -147,12 +155,13 @@ export class NodeMap {
       const { x, y } = this.#layout.tiles[tile];
       const baseline = y - 4 * devicePixelRatio;
       const roomy = width >= 110 * devicePixelRatio;
-      const [departing, silent, throttled] = ["d", "s", "t"].map((letter) => enclave.states.split(letter).length - 1);
+      const [departing, silent, quarantined, throttled] = ["d", "s", "q", "t"].map((letter) => enclave.states.split(letter).length - 1);
       let note = "";
       if (departing) note = `▲ ${count(departing)}${roomy ? " departing" : ""}`;
       else if (silent) note = `▲ ${count(silent)}${roomy ? " silent" : ""}`;
+      else if (quarantined) note = `▲ ${count(quarantined)}${roomy ? " quarantined" : ""}`;
       else if (throttled && roomy) note = `${count(throttled)} throttled`;
-      ctx.fillStyle = departing || silent ? red : muted;
+      ctx.fillStyle = departing || silent || quarantined ? red : muted;
       ctx.textAlign = "right";
       ctx.fillText(note, x + width, baseline);
       ctx.textAlign = "left";

@@ -1,5 +1,5 @@
 // The notice that follows a saved change until it is enforced or replaced.
-import { zonedTime } from "../plot/format.js";
+import { counted, zonedTime } from "../plot/format.js";
 import { messageOf, sleep } from "./api.js";
 import { byId, setText } from "./dom.js";
 import { waitingFor } from "./warnings.js";
@@ -59,8 +59,24 @@ async function comingTimes(client, name) {
   return limits.find((l) => l.name === name && l.state === "coming")?.when;
 }
 
-/** @param {import("./api.js").Client} client @param {number} revision @param {string} what @param {string} [limit] The named limit that it adds or changes. */
-export async function follow(client, revision, what, limit) {
+/** Says for which nodes no sensor vouches, as the command line does. @param {import("./types").Progress} progress */
+function untestedNote({ untested }) {
+  const kinds = [
+    untested?.silent && counted(untested.silent, "silent node"),
+    untested?.unheard && `${counted(untested.unheard, "node")} of which the leader has no readings yet`,
+    untested?.not_held_back && `${counted(untested.not_held_back, "node")} not held back now`,
+  ].filter(Boolean);
+  return kinds.length ? ` That is on their devices' word for ${kinds.join(", and ")}.` : "";
+}
+
+/**
+ * @param {import("./api.js").Client} client
+ * @param {number} revision
+ * @param {string} what
+ * @param {() => Promise<void>} refresh Comes before the good news, which the rest of the page would otherwise deny for a second.
+ * @param {string} [limit] The named limit that it adds or changes.
+ */
+export async function follow(client, revision, what, refresh, limit) {
   followed = revision;
   const show = (/** @type {string} */ text, className = "notice") => {
     if (followed === revision) showNotice(text, className);
@@ -86,8 +102,11 @@ export async function follow(client, revision, what, limit) {
       const end = ending(progress);
       if (end) return show(saved + end);
       if (progress.enforced) {
-        enforcedAt ??= new Date();
-        show(...enforcedNotice(revision, `${saved}, and was enforced on every node by ${zonedTime(enforcedAt)}.`));
+        if (!enforcedAt) {
+          enforcedAt = new Date();
+          await refresh();
+        }
+        show(...enforcedNotice(revision, `${saved}, and was enforced on every node by ${zonedTime(enforcedAt)}.${untestedNote(progress)}`));
       } else {
         show(`${saved}, and is not yet enforced. ${waitingFor(progress.waiting_for)}`);
       }

@@ -12,3 +12,6 @@ export function drawOf({ draw_w: most, unmeasured_w: unmeasured }) {
 
 /** What is left under a circuit's limit. @param {import("./types").Circuit} circuit */
 export const marginOf = (circuit) => `${circuit.unmeasured_w ? "at least " : ""}${watts(circuit.margin_w)}`;
+
+/** That of a meter which sees the nodes too, unless it is silent. @param {import("./types").Status} s */
+export const meterReading = (s) => s.loads.find((l) => l.meter?.includes_nodes && !l.silent)?.meter?.reading_w;

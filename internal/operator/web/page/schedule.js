@@ -1,6 +1,7 @@
 // Named limits, other loads and the ramp: all that holds the machine under less than its cap.
-import { counted, exactWatts, watts, zonedTime } from "../plot/format.js";
+import { counted, exactWatts, watts, when, zonedTime } from "../plot/format.js";
 import { byId, number, setRows, setText, userText } from "./dom.js";
+import { duration } from "./past.js";
 
 /** The API's name for a cap that is on its way to another value. */
 const CAP_RAMP = "cap";
@@ -87,15 +88,21 @@ function loadRow(l) {
   };
 }
 
+const QUARTER_S = 900;
+
+/** @param {import("./types").Quarter} quarter @returns {import("./dom.js").Row} */
+function quarterRow({ mean_w: mean, from, until, unread_s: unread }) {
+  const read = (Date.parse(until) - Date.parse(from)) / 1000 - unread;
+  const partly = read < 0.99 * QUARTER_S ? `, of which ${duration(Math.max(Math.round(read), 0))} were read` : "";
+  return { key: "demand", cells: [userText("highest 15 minutes"), number(watts(mean)), "", userText(`at the meter in the last 30 days, from ${when(from)}${partly}`), "", ""] };
+}
+
 /** @param {import("./types").Status} s @param {Actions} [actions] Given if the token may make changes. */
 export function showSchedule(s, actions) {
   // The list may scroll, so what sets the ceiling is first.
   const limitRows = (/** @type {boolean} */ binds) => s.limits.filter((l) => l.binds === binds).map((l) => limitRow(l, actions));
   const rows = [...limitRows(true), ...s.loads.map(loadRow)];
-  if (s.highest_quarter) {
-    const { mean_w: mean, from } = s.highest_quarter;
-    rows.push({ key: "demand", cells: [userText("highest 15 minutes"), number(watts(mean)), "", userText(`at the meter in the last 30 days, from ${zonedTime(new Date(from))}`), "", ""] });
-  }
+  if (s.highest_quarter) rows.push(quarterRow(s.highest_quarter));
   if (s.ramp_w_per_min) {
     const state = s.ramping ? { text: "holds nodes back", className: "binds" } : { text: "not binding", className: "muted" };
     rows.push({ key: "ramp", cells: [userText("ramp"), number(rate(s.ramp_w_per_min)), state, userText(`the draw may rise by ${describeRamp(s)}`), "", ""] });

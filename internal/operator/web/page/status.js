@@ -1,6 +1,7 @@
 // The figures at the top, and the cluster's health.
 import { count, counted, exactWatts, watts } from "../plot/format.js";
 import { byId, setItems, setRows, setText, userText } from "./dom.js";
+import { meterReading } from "./readings.js";
 import { capHeading, ceilingSource, presentCap } from "./schedule.js";
 import { standingOf, watchingNote } from "./standing.js";
 import { showWarnings } from "./warnings.js";
@@ -21,11 +22,12 @@ function shareOfCeiling(w, s) {
 function standingNote(s) {
   if (s.former_w) return "floors only, until a cap is named";
   const over = s.enforced_w > s.ceiling_w ? `${watts(s.enforced_w - s.ceiling_w)} over ${ceilingNoun(s)}` : "";
+  const quarantined = s.warnings.some((warning) => warning.code === "devices_on_trial");
   return {
-    enforced: s.ceiling_w < s.cap_w ? ceilingSource(s) : "on every node",
+    enforced: [s.ceiling_w < s.cap_w && ceilingSource(s), quarantined && "with room kept for devices in quarantine"].filter(Boolean).join(", ") || "on every node",
     over: over || "the cuts are under way",
     disobeyed: over || "not on devices that ignore their grants",
-    probation: "mended devices have yet to obey for long enough",
+    probation: "devices that ignored their grants are within them again, and on probation",
     recovering: "on the nodes that are known so far",
     unconfirmed: "the sensors have yet to show the cuts",
     watched: watchingNote(s.watching),
@@ -58,7 +60,7 @@ export function showStatus(s) {
   else figure("enforced", exactWatts(enforced), standingNote(s), standing === "enforced" ? "good" : "bad");
   figure("settings", watts(s.setting_w), shareOfCeiling(s.setting_w, s));
   const measured = s.draw_w - s.unmeasured_w;
-  const feed = s.loads.find((l) => l.meter?.includes_nodes && !l.silent)?.meter?.reading_w;
+  const feed = meterReading(s);
   const atMeter = feed ? `; ${watts(feed)} at the meter` : "";
   if (!s.unmeasured_w) figure("draw", watts(measured), shareOfCeiling(measured, s) + atMeter);
   else figure("draw", measured ? `≥ ${watts(measured)}` : "unknown", `at most ${watts(s.draw_w)}${atMeter}`);
@@ -66,7 +68,7 @@ export function showStatus(s) {
   const holding = s.silent_held_w ? `, holding ${watts(s.silent_held_w)}` : "";
   figure("answering", count(s.answering), silent ? `${count(silent)} silent${holding}` : "none is silent", silent ? "bad" : "good");
 
-  if (s.is_site) figure("throttled", count(s.throttled), `${percent(s.throttled, s.nodes)} seen to want more`);
+  if (countsThrottled(s)) figure("throttled", count(s.throttled), `${percent(s.throttled, s.nodes)} seen to want more`);
 
   showWarnings(s);
   setRows(byId("roots"), s.roots.map((root) => ({
@@ -89,11 +91,16 @@ function describeVersions(s) {
   });
 }
 
+/** Whether the status gives that figure, which is then as new as its neighbours. @param {import("./types").Status} s */
+const countsThrottled = (s) => s.is_site || (s.answering > 0 && s.answering === s.nodes);
+
 /**
- * Counts the map's own cells. The status is of another instant, and also counts silent nodes that want more.
+ * Counts the map's own cells while any node is silent, since the status also counts silent nodes that want more.
  * @param {import("./types").EnclaveReadings[]} enclaves
+ * @param {import("./types").Status} [status]
  */
-export function showThrottled(enclaves) {
+export function showThrottled(enclaves, status) {
+  if (status && countsThrottled(status)) return;
   const states = enclaves.map((enclave) => enclave.states).join("");
   const throttled = states.split("t").length - 1;
   if (/^s+$/.test(states)) figure("throttled", "unknown", "no node answers");
