@@ -103,7 +103,7 @@ func seeAResearchersPageAndItsEnd(s *script, tab *browsertest.Tab) {
 	tab.Do(chromedp.Navigate(browsertest.Eval[string](tab, "location.origin") + "/?again#token=wls_any"))
 	tab.See("#jobs-title", "Your jobs")
 	tab.See("#jobs-note", "throttled: 0 of 1 job")
-	s.on("/v1/usage", always(api.Problem{Status: http.StatusUnauthorized, Code: api.CodeUnauthorized, Cause: api.SessionOver, Message: "as with `wattlease login`"}))
+	s.on("/v1/usage", always(api.Problem{Status: http.StatusUnauthorized, Code: api.CodeUnauthorized, Cause: api.SessionOver, Message: "the session was ended; as with `wattlease login`"}))
 	browsertest.Eval[bool](tab, `document.querySelector("#usage-days").dispatchEvent(new Event("change"))`)
-	tab.See("#sign-in-problem", "has ended or expired. Sign in again.")
+	tab.See("#sign-in-problem", "the session was ended; sign in again")
 }

@@ -101,11 +101,11 @@ func TestTheHistoryGivesTheOldValueOfEachTermThatALimitsChangeNames(t *testing.T
 	const noon = 1_800_014_400
 	limit := &NamedLimit{Watts: 150_000, Times: Times{From: noon, Until: noon + 3600, Zone: "UTC"}}
 	for want, r := range map[string]Request{
-		"150kW":                      {Watts: 140_000, Times: &Times{}},
-		"until 2027-01-15 13:00 UTC": {Times: &Times{For: 7200, Zone: "UTC"}},
-		"150kW, with no ramp":        {Watts: 140_000, Ramp: 1000},
-		"mon-sun, all day":           {Times: &Times{Daily: &calendar.Hours{Start: 60, End: 120}}},
-		"from 2027-01-15 12:00 UTC":  {Times: &Times{From: noon + 60}},
+		"150kW":                          {Watts: 140_000, Times: &Times{}},
+		"until Fri 2027-01-15 13:00 UTC": {Times: &Times{For: 7200, Zone: "UTC"}},
+		"150kW, with no ramp":            {Watts: 140_000, Ramp: 1000},
+		"mon-sun, all day":               {Times: &Times{Daily: &calendar.Hours{Start: 60, End: 120}}},
+		"from Fri 2027-01-15 12:00 UTC":  {Times: &Times{From: noon + 60}},
 	} {
 		s := New()
 		s.format, s.Schedule.Limits, r.Kind = Format7, []NamedLimit{*limit}, ChangeLimit

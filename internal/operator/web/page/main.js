@@ -10,7 +10,6 @@ const SIGNED_OUT = "signed-out";
 
 /** By the cause of a session's refusal. The roots' own words tell what to do on the command line. @type {Record<string, string | undefined>} */
 const SESSION_ENDS = {
-  session_over: "Your session has ended or expired. Sign in again.",
   session_recovered: "Your session ended when the roots were recovered. Sign in again once an admin has confirmed the recovery, or paste an admin's token.",
   session_rehearsed: "These roots are a rehearsal, and take no session of the live cluster's. Paste an admin's token.",
 };
@@ -88,7 +87,7 @@ const isSession = (token) => token.startsWith("wls_");
 /** @param {unknown} error @param {string} token */
 function whyRefused(error, token) {
   if (!(error instanceof Problem && error.code === "unauthorized" && isSession(token))) return messageOf(error);
-  return SESSION_ENDS[error.sessionCause ?? ""] ?? "Your session is no longer valid. Sign in again.";
+  return SESSION_ENDS[error.sessionCause ?? ""] ?? `${error.message.split(";")[0]}; sign in again`;
 }
 
 /** @param {string} token */
