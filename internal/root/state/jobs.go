@@ -88,7 +88,7 @@ func (s *State) planStartJob(r *Request) (func(), *Refusal) {
 		refusal = s.checkJobCount(len(s.jobs) + 1)
 	}
 	if old == nil && r.Resize {
-		s.restorePins(j, r.At)
+		s.restorePins(j)
 	}
 	if r.SetsRange() {
 		refusal = cmp.Or(refusal, s.checkRanges(j), s.checkPinnedRange(r))

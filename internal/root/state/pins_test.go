@@ -29,3 +29,25 @@ func TestAnOperatorsPriorityOutlastsThePauseBetweenTwoPods(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOperatorsPriorityOutlastsASuspension(t *testing.T) {
+	for name, goOn := range map[string]func(d *dated){
+		"a list resumes it": func(d *dated) { d.list(7200, "running", 10, 30, 0) },
+		"its preemptor ends": func(d *dated) {
+			d.do(40, Request{Kind: StartJob, Name: "urgent", Nodes: seven.Nodes})
+			notes := ListNotes{Began: map[string]int64{"7": atSecond(10)}, Ran: map[string]int64{"7": 15_000}, Suspended: 1}
+			d.do(60, Request{Kind: ReconcileJobs, Jobs: []ListedJob{{Name: "urgent", Nodes: seven.Nodes}, seven}, Notes: notes})
+			d.do(7200, Request{Kind: EndJob, Name: "urgent"})
+		},
+	} {
+		d := newDated(t)
+		d.start(10)
+		d.do(20, Request{Kind: SetJobPriority, Name: "7", Priority: power.High})
+		if d.list(30, "held", 10, 15, 0); d.Job("7") != nil {
+			t.Fatal("a suspended job runs")
+		}
+		if goOn(d); d.Job("7") == nil || d.Job("7").Priority != power.High {
+			t.Errorf("once %s, the job is %+v", name, d.Job("7"))
+		}
+	}
+}

@@ -60,6 +60,9 @@ func (s *State) jobOf(line ListedJob, asked power.JobRange, shares []Share, plac
 	j.On(s.seatsAt(places), line.Nodes)
 	old := s.jobs[j.Name]
 	if old == nil {
+		if ran != 0 {
+			s.restorePins(j)
+		}
 		return j
 	}
 	if j.At == old.At { // records tell runs apart by their dates
