@@ -52,8 +52,6 @@ None of these has a script. They come from the authors of the fixes, and from in
 | Racks' meters with `sample: 5s` counted 6.4 kW after a leader's death, where 0.6.0 counted 3.5 | One run |
 | 92 of 800 seeds from 140000005000 miss `reuse`. Seed 480000001130 misses it by 393 W with no quarantine, and 460000000398 with a node on trial | Not traced |
 | With `auth: basic`, two calls can be under way at a shared BMC's first refusal, so it may see three wrong passwords in a minute | Read |
-| An error in `redfish.yaml` still quotes a value after `!!int`, or a doubled unknown key | Seen |
-| `roots/created` is lost if the power fails just after `--create --exit` | Seen on 0.6.0 |
 | A hall of 0.5.0 is served with a warning, where other programs of that age are refused. Some code for such halls is left | Read |
 
 ## What no seed covers

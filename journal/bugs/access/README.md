@@ -54,3 +54,8 @@
 - [An error in the file for sign-in gave its secret to anybody](slip-hands-out-client-secret.md)
 - [Revoking a token by its value published it](token-in-the-history.md)
 - [A login dropped the session of another cluster at the same path](login-drops-another-clusters-session.md)
+- [A hall's ticket outlived all of the hall's keys](new-keys-keep-a-halls-ticket.md)
+- [One tenant's maximum slowed another's pod](pods-maximum-slows-another-tenant.md)
+- [Errors still quoted secrets from files of BMCs and meters, and tokens from the command line](errors-still-quoted-secrets.md)
+- [Sign-in could not start at Dex or Okta with a secret, or at Keycloak with the default scopes](particular-providers.md)
+- [A power cut could undo the replacing of a file](crash-loses-a-replaced-file.md)

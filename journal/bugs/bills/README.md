@@ -200,3 +200,6 @@ Most of these entries patch the design of f1db4f7, in which every root worked ou
 - [After a restore, a job lost its bill to a doubt about an earlier one](restore-unbills-the-job-after-a-shrunk-one.md)
 - [A second restore froze a bill that the first had left short](restores-freeze-a-doubted-share.md)
 - [A list of 100 jobs took 2 GB, and a job with no record was said not to have ended](full-day-swamps-a-search.md)
+- [A search missed a job on the nodes that it had left](search-misses-earlier-nodes.md)
+- [A run whose start was dated between two pages was listed twice, or not at all](paged-search-repeats-a-redated-start.md)
+- [A parallel job's bill did not name the circuit that set its pace](pace-names-no-circuit.md)

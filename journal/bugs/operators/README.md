@@ -84,3 +84,4 @@
 - [`why` answered for a running job that was named after an ended one's id](why-answers-for-namesake.md)
 - [`why` advised a higher floor during a recovery](why-hides-a-recovery.md)
 - [`why`, `status` and `circuit list` named the wrong cause](wrong-cause-named.md)
+- [The page said less than the command line, or something else](page-says-less-than-the-command-line.md)

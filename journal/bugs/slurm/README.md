@@ -50,3 +50,4 @@
 - [With no database, a job that shrank paid for the freed nodes](shrunk-job-overpays-no-database.md)
 - [`slurm on` failed if Slurm named thousands of nodes that are not managed](unmanaged-nodes-stall-slurm-on.md)
 - [During an upgrade, the old leader refused every list that had shares](new-connector-shares-with-old-roots.md)
+- [A suspension ended an operator's priority](suspension-drops-operators-priority.md)
