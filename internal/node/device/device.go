@@ -49,8 +49,8 @@ type Reading struct {
 	Guessed    power.Watts // what Draw counts for the parts whose sensors have failed, beyond their limits
 	Covers     uint64      // a bit for each part that was measured
 	Untested   bool        // a part has passed its limit, and has not been seen to follow it since
-	Parts      Parts       `json:",omitzero"`  // none while the node is only watched
-	Slack      bool        `json:",omitempty"` // one of several is not held at its limit; guards and agents of 0.6.0 know only this, and not Parts
+	Parts      Parts       `json:",omitzero"` // none while the node is only watched
+	Slack      bool        // one of several may not be held at its limit; guards and agents of 0.6.0 know only this, and not Parts
 	Unlimited  bool        // a limit is stuck above the setting, so Draw is at least what the limits allow
 	Retiring   bool        // the guard only watches, and waits for Setting.Counted before it lifts the limits
 	Rest       power.Watts // what is taken to be drawn by all that has no sensor. Counted leaves it out

@@ -58,7 +58,8 @@ func Connect(ctx context.Context, conn net.Conn) (*Driver, error) {
 func (d *Driver) greeting() error {
 	silent := time.AfterFunc(greetingTimeout, d.Close)
 	defer silent.Stop()
-	if err := d.conn.Receive(&d.status); err != nil {
+	var err error
+	if d.status, err = d.nextStatus(); err != nil {
 		return fmt.Errorf("the guard did not answer: %w", err)
 	}
 	if d.hardware = d.status.Hardware; d.hardware.ID == 0 {
@@ -67,10 +68,17 @@ func (d *Driver) greeting() error {
 	return d.hardware.Check()
 }
 
+// nextStatus takes a part for idle unless the guard says otherwise. A guard runs until its node boots, so it may be too old to know.
+func (d *Driver) nextStatus() (Status, error) {
+	status := Status{Reading: device.Reading{Slack: true}}
+	err := d.conn.Receive(&status)
+	return status, err
+}
+
 func (d *Driver) receive() {
 	for {
-		var status Status
-		if err := d.conn.Receive(&status); err != nil {
+		status, err := d.nextStatus()
+		if err != nil {
 			d.end(fmt.Errorf("the guard has gone: %w", err))
 			return
 		}
