@@ -14,4 +14,4 @@
 - A lowering scaled all offers alike, reserves included. The leader's next pass mends that, but in seed 100000000424 the leader died first.
 - Only the manager's sharing cut other nodes for a reserve. In seed 100000001271 a node kept such watts past a lowering's time, so the lease kernel now cuts them too.
 
-**What is left.** Where a limit has no room for the reserves, tests still get their watts, and the limit is not called enforced. The check leaves out seeds in which nodes have holds, since a node that hangs cannot make room.
+**What is left.** Where a limit has no room for the reserves, tests still get their watts, and the limit is not called enforced. In seeds with holds, the check allows for what silent nodes keep, since they cannot make room.

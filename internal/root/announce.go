@@ -70,6 +70,7 @@ func (r *Root) hearAgent(now clock.Time, from netip.AddrPort, m *wire.Announce, 
 		r.leader.takeAnnouncement(now, a, m.Orphaned)
 		r.leader.noteAnnouncedOverdraw(from, m)
 		r.leader.answerRetiring(from, m)
+		r.leader.answerGuard(from, m)
 		r.leader.freeFallen(keeper, m)
 	}
 }

@@ -25,7 +25,6 @@ type enclave struct {
 	rewiredAfter uint64  // the leader's last offer before that
 
 	silentUngated  map[*state.Node]clock.Time // since when; see ungated.go
-	owesRecall     bool                       // see recallGuards
 	bootsNoted     clock.Time                 // the time of the readings that last said so
 	partUnheard    bool                       // at the last division, the wants of a shared part were unknown
 	floorSum       floorSum

@@ -38,7 +38,6 @@ func (l *leader) watchOverdrawn(now clock.Time) {
 		l.byName[n.Enclave].wantReadings(now)
 	}
 	l.watchQuarantines(now)
-	l.recallGuards()
 }
 
 // noteOverdraws puts what the enclave's new readings change in the next entry. Whatever
@@ -50,7 +49,6 @@ func (e *enclave) noteOverdraws() {
 		e.leader.noteTrial(n, reading)
 		e.leader.noteHang(n, reading)
 	}
-	e.noteBoots()
 }
 
 // noteAnnouncedOverdraw takes an announcement for a reading, if its machine has no manager to tell. Its device may ignore its floor.
@@ -70,7 +68,7 @@ func (l *leader) noteAnnouncedOverdraw(from netip.AddrPort, m *wire.Announce) {
 		if l.state.IsUnguardedStray(stray) {
 			draw = m.Hardware.Max
 		}
-		provesLimit := stray.Unlimited != 0 && m.Within && l.state.StrayAppliesLimits(stray)
+		provesLimit := stray.Unlimited != 0 && m.Within && l.state.StrayProvesLimit(stray)
 		if announced(stray.Hardware) && stray.IsBelieved() && (draw != stray.Overdraw || provesLimit) && len(u.Strays) < maxOverdraws {
 			u.Strays, l.news = append(u.Strays, state.StrayOverdraw{Node: m.Node, ID: m.Hardware.ID, Draw: draw}), true
 		}

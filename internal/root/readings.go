@@ -104,6 +104,7 @@ func (e *enclave) receiveReadings(now clock.Time, page *wire.Readings) {
 		return
 	}
 	r.rollCall, r.version = r.next, 0
+	e.noteBoots()
 	if page.Version >= e.Roster {
 		r.whole = r.next
 		e.boundSilent()

@@ -175,6 +175,10 @@ func (a *Agent) Receive(from netip.AddrPort, m wire.Message) {
 			a.tellRoots(a.look(), false)
 			return
 		}
+		if m.Recorded {
+			a.announcer.recorded = a.announcer.recorded || m.Echo == a.config.Run
+			return
+		}
 		if m.Counted {
 			a.tellGuardCounted(m.Echo)
 			return

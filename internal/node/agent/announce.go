@@ -26,6 +26,8 @@ const (
 	movedGap = 250 * time.Millisecond
 	// It is retiringGap while the guard waits for the roots' word that it may lift the limits.
 	retiringGap = 500 * time.Millisecond
+	// It is at most unrecordedGap until the roots have what the machine can draw with no guard, which they drop until their upgrade is finished.
+	unrecordedGap = 2 * time.Second
 )
 
 // announcer times a node's announcements to the roots. They go on until the run's first
@@ -37,6 +39,7 @@ type announcer struct {
 	gap       time.Duration // 0 until the first announcement since then
 	refreshes int           // made while it had grants
 	moved     bool          // the newest grant says that the roots have an old address
+	recorded  bool          // as in wire.Probe
 }
 
 func (s *announcer) noteGrant(now clock.Time, moved bool) {
@@ -81,7 +84,14 @@ func (a *Agent) nextRefreshGap() time.Duration {
 	case a.config.Serial > 0:
 		gap = min(keyRefreshGap<<min(a.announcer.refreshes, 8), gap)
 	}
+	if a.isUnrecorded() {
+		gap = min(unrecordedGap, gap)
+	}
 	return gap + time.Duration(a.config.Run%uint64(gap)) // so that a machine's agents do not all do it at once
+}
+
+func (a *Agent) isUnrecorded() bool {
+	return (a.hardware.Ungated || a.hardware.Boost != 0) && !a.announcer.recorded
 }
 
 func (a *Agent) nextAnnounceGap() time.Duration {
@@ -109,7 +119,7 @@ func (a *Agent) announcement(orphaned bool) *wire.Announce {
 		Node: a.config.Node, Serial: a.config.Serial, Version: a.config.Version, Run: a.config.Run, Followed: a.config.Memory.Epoch,
 		Orphaned: orphaned, Hardware: a.hardware, Floor: a.writes.highestFloor(), Kept: a.writes.kept(), Clock: a.looked,
 		Overdrawn: a.meter.conduct.overdrawn(), Within: a.meter.conduct.within, OnTrial: a.meter.conduct.untested, Served: a.announcer.served || a.adopted(), Unmoved: a.config.Unmoved,
-		Untried: !a.meter.conduct.tried, Passed: a.meter.conduct.proven, Retiring: a.meter.retiring, Rules: wire.NewestRules,
+		Untried: !a.meter.conduct.tried, Passed: a.meter.conduct.proven, Retiring: a.meter.retiring, Unrecorded: a.isUnrecorded(), Rules: wire.NewestRules,
 	}
 }
 

@@ -32,6 +32,8 @@ type Announce struct {
 	// Unmoved says that this machine has not changed its agent's port, so one that is on record at another port may be another machine.
 	Unmoved bool
 
+	Unrecorded bool // its guard is Ungated or has a Boost, and this run has yet to hear Probe.Recorded
+
 	Kept power.Watts // as Floor, of the settings that have no deadline; 0 for none
 
 	Roots   RootsQuery
@@ -69,7 +71,7 @@ func (m *Announce) fields(c *codec) {
 	number(c, &m.Clock)
 	m.age.note(c)
 	number(c, &m.Rules)
-	c.flags(&m.Hardware.Untold, &m.Hardware.Ungated)
+	c.flags(&m.Hardware.Untold, &m.Hardware.Ungated, &m.Unrecorded)
 	c.watts(&m.Hardware.Boost)
 	c.rootsVersion(&m.Cleared)
 }
@@ -86,6 +88,7 @@ type Probe struct {
 	Fall      bool // no lease covers the setting that the run which Echo names has kept, so it is to go to its floor
 	Counted   bool // the run which Echo names is Retiring, and there is room for its highest setting
 	OnTrial   bool // the run which Echo names is to take over the quarantine that is on record
+	Recorded  bool // the roots have all that the run which Echo names says of its hardware
 }
 
 // Route implements Message.
@@ -93,7 +96,7 @@ func (m *Probe) Route() Route { return Route{KindProbe, RoleRoot, RoleNode, m.No
 
 func (m *Probe) fields(c *codec) {
 	c.node(&m.Node, &m.Serial)
-	c.flags(&m.Copy, &m.TellRoots, &m.Fall, &m.Counted, &m.OnTrial)
+	c.flags(&m.Copy, &m.TellRoots, &m.Fall, &m.Counted, &m.OnTrial, &m.Recorded)
 	number(c, &m.Echo)
 	number(c, &m.Epoch)
 }

@@ -180,8 +180,9 @@ func (s *State) hearMachine(a *Announcement) *Node {
 // describe takes in the word of the node's own machine, and returns the floor that its device may have.
 func (s *State) describe(n *Node, a *Announcement) (floor power.Watts) {
 	floor, n.OwnID = a.leastDraw(), a.OwnID
+	var stray Stray
 	if i := s.findStray(a.Node, a.Hardware.ID, a.Addr); i >= 0 && n.Hardware == nil {
-		stray := s.dropStray(a.Node, i)
+		stray = s.dropStray(a.Node, i)
 		floor, n.Unlimited = stray.floorWith(floor), max(n.Unlimited, stray.Unlimited)
 	}
 	if n.Hardware == nil && n.hasHoldOnRecord() { // it may keep a setting that is in no ledger
@@ -191,6 +192,10 @@ func (s *State) describe(n *Node, a *Announcement) (floor power.Watts) {
 	n.Addr, n.Dormant = a.Addr, 0
 	s.setHardware(n, &hardware)
 	s.setVersion(n, a.Version)
+	if s.Format() >= Format7 && stray.Hardware != nil { // A removed node behind a BMC comes back this way.
+		stray.OnTrial = stray.handsQuarantineTo(s.strayFrom(a))
+		s.inheritDistrust(n, stray)
+	}
 	return floor
 }
 

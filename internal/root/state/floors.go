@@ -194,7 +194,7 @@ func (s *State) awaitConfirmation(n *Node) {
 func (s *State) confirmFloor(n *Node) {
 	n.Unconfirmed, n.Guessed, n.FoundFloor, n.Dormant = false, false, 0, 0
 	n.FormerHold, n.FloorOnly, n.WasWatched = 0, 0, false
-	if n.appliesGrants() {
+	if n.appliesGrants() && !n.OnTrial {
 		n.Unlimited = 0
 	}
 	s.reserve(n, min(n.Reserved, n.Published)) // a new node's floor still waits for room

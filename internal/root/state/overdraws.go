@@ -97,7 +97,7 @@ func (s *State) recordStrayOverdraws(overdraws []StrayOverdraw) {
 		if i := s.strayWithID(o.Node, o.ID); i >= 0 {
 			stray := s.dropStray(o.Node, i)
 			stray.Unlimited = max(stray.Unlimited, s.drawnPastRange(o.Draw, stray.Hardware))
-			if stray.amongReal, stray.Overdraw = s.HasReal, o.Draw; o.Draw == 0 && s.StrayAppliesLimits(stray) {
+			if stray.amongReal, stray.Overdraw = s.HasReal, o.Draw; o.Draw == 0 && s.StrayProvesLimit(stray) {
 				stray.Unlimited = 0
 			}
 			s.addStray(stray)
@@ -121,12 +121,5 @@ func (s *State) setOverdraw(n *Node, draw power.Watts) {
 		delete(s.overdrawn, n.Name)
 	} else {
 		s.overdrawn[n.Name] = n
-	}
-}
-
-// inheritOverdraw follows a stray's becoming the machine of a node.
-func (s *State) inheritOverdraw(n *Node, stray Stray) {
-	if stray.Overdraw != 0 {
-		s.setOverdraw(n, stray.Overdraw)
 	}
 }

@@ -78,6 +78,7 @@ func (s *State) recordTrials(trials []Trial) {
 		} else if n := s.nodes[t.Node]; n != nil && (n.OnTrial != t.On || n.Testing || n.Cleared) {
 			s.setTrial(n, t.On)
 			n.Passed, n.Partly = t.Passed, t.Partly
+			s.followLimit(n)
 			s.touch(n)
 		}
 	}
@@ -96,6 +97,18 @@ func (s *State) recordStrayTrial(t Trial) {
 func (stray Stray) handsQuarantineTo(next Stray) bool {
 	restarted := next.OwnID || stray.OwnID && stray.Addr.Addr() == next.Addr.Addr()
 	return stray.OnTrial && stray.Hardware != nil && (stray.Hardware.ID == next.Hardware.ID || restarted)
+}
+
+// inheritDistrust follows a stray's becoming the machine of a node.
+func (s *State) inheritDistrust(n *Node, stray Stray) {
+	if stray.Overdraw != 0 {
+		s.setOverdraw(n, stray.Overdraw)
+	}
+	if testing := n.Testing; n.OnTrial != stray.OnTrial {
+		s.setTrial(n, stray.OnTrial)
+		n.Testing = testing // only a load decides a test
+	}
+	n.Cleared = stray.Cleared
 }
 
 func (s *State) setTrial(n *Node, on bool) {
@@ -179,6 +192,7 @@ func (s *State) clearDevices(name string) {
 		cleared := n.OnTrial || n.Cleared
 		s.setTrial(n, false)
 		n.Cleared = cleared
+		s.followLimit(n)
 		s.touch(n)
 	}
 	for i, stray := range slices.Backward(slices.Clone(s.strays[name])) {

@@ -262,12 +262,8 @@ func (s *State) adopt(n *Node, stray Stray) {
 		n.Published = 0
 	}
 	s.reserve(n, stray.Floor)
-	s.inheritOverdraw(n, stray)
-	if testing := n.Testing; n.OnTrial != stray.OnTrial {
-		s.setTrial(n, stray.OnTrial)
-		n.Testing = testing // only a load decides a test
-	}
-	n.Cleared, n.OwnID = stray.Cleared, stray.OwnID
+	s.inheritDistrust(n, stray)
+	n.OwnID = stray.OwnID
 	if stray.Floor > n.Published || n.hasHoldOnRecord() {
 		s.awaitConfirmation(n)
 	}

@@ -13,7 +13,7 @@ import (
 
 // Some machines may have no limit at all: one that is watched, retired or simulated beside real nodes, and one behind a BMC that has
 // been off. Its record then has Unlimited, which is the most that it can draw, and it counts at that much. No request and no
-// announcement lowers the figure. Only the machine's own confirmation of a limit ends it:
+// announcement lowers the figure. Only the machine's own confirmation of a limit ends it, and none counts in a quarantine:
 //
 //	                                          the figure is in       and is counted
 //	a node's guard is retired                 Node.Unlimited         yes
@@ -87,12 +87,13 @@ func (s *State) followLimit(n *Node) {
 	}
 }
 
-// drawnPastRange returns an overdraw that is sure to be above a machine's highest setting, as under a limit that no guard wrote, or else 0.
+// drawnPastRange returns what a machine can draw if an overdraw is sure to be above its highest setting, as under a limit that no guard wrote, or else 0.
 func (s *State) drawnPastRange(overdraw power.Watts, h *datasheet.Hardware) power.Watts {
 	if s.Format() < Format7 || h == nil || h.LeastDrawn(overdraw) <= h.Max {
 		return 0
 	}
-	return min(overdraw, 2*(h.Max+min(h.Boost, credibleFloor))) // any more is a broken sensor's
+	peak := h.Max + min(h.Boost, credibleFloor)
+	return min(max(overdraw, peak), 2*peak) // any more is a broken sensor's
 }
 
 // unlimitedOf returns the Unlimited that a node's machine takes along when it loses the node's lease.
@@ -123,6 +124,11 @@ func (s *State) unlimitedOfStray(stray Stray, before power.Watts) power.Watts {
 // StrayAppliesLimits reports whether a stray's agent says that its setting limits the machine, after a reboot too.
 func (s *State) StrayAppliesLimits(stray Stray) bool {
 	return stray.Hardware != nil && stray.Hardware.Mode != datasheet.Watch && !stray.Hardware.Ungated && !s.IsUnguardedStray(stray)
+}
+
+// StrayProvesLimit reports whether a stray's readings within its setting end its Unlimited.
+func (s *State) StrayProvesLimit(stray Stray) bool {
+	return s.StrayAppliesLimits(stray) && !stray.OnTrial
 }
 
 // runsAsStray reports whether a node that is added or switched on would get a machine that has been heard.

@@ -162,6 +162,36 @@ func TestAMachineThatDrawsMoreThanItsHighestSettingCountsAtThat(t *testing.T) {
 	a.wantCounted("once it obeys", 100)
 }
 
+func TestAMachineThatWasCaughtAboveItsRangeCountsAtItsPeakUntilItsQuarantineEnds(t *testing.T) {
+	for name, end := range map[string]func(asked){
+		"a test":     func(a asked) { a.tell(Update{Trials: []Trial{{Node: "n001", Passed: true}}}) },
+		"a clearing": func(a asked) { a.ask(Request{Kind: ClearDevices, Nodes: "n001"}, "") },
+	} {
+		a := caughtAboveItsRange(t)
+		a.tell(Update{Overdraws: []Overdraw{{Node: "n001"}}})
+		a.confirm("n001")
+		a.wantCounted("while it idles, beside its manager's reserve", 500-a.Node("n001").ManagersReserve())
+		if end(a); !a.Node("n001").Unconfirmed {
+			t.Errorf("after %s, nothing asks it to confirm its limit", name)
+		}
+		a.confirm("n001")
+		a.wantCounted("after "+name, 100)
+	}
+	a := caughtAboveItsRange(t)
+	a.ask(Request{Kind: RemoveNodes, Nodes: "n001"}, "")
+	a.release("n001")
+	a.tell(Update{Strays: []StrayOverdraw{{Node: "n001", ID: 1}}})
+	a.wantCounted("once it is removed, and idles", 500)
+}
+
+func caughtAboveItsRange(t *testing.T) asked {
+	a, boosted := newAsked(t), guarded(datasheet.Enforce)
+	boosted.Hardware.Boost = 200
+	a.hear(boosted)
+	a.tell(Update{Overdraws: []Overdraw{{Node: "n001", Draw: 450}}, Trials: []Trial{{Node: "n001", On: true}}})
+	return a
+}
+
 func TestAnUpgradeFindsTheMachinesThatHaveNoLimit(t *testing.T) {
 	s := New()
 	genesis := Genesis{Epoch: 1, Limits: Limits{Min: 100, Max: 300}, Cap: power.Megawatt, Nodes: "n[001-512]"}

@@ -65,10 +65,12 @@ func (c *checker) countReserve(n *watchedNode, most potential, reserved power.Wa
 // checkReserves demands that no other node has the watts that such a device may draw. Where the limit
 // has no room for all devices that are in quarantine, or just were, only their tests may take watts.
 func (c *checker) checkReserves(l *watchedLimit) {
-	if l.reserve == 0 || c.holding { // a node that hangs cannot make room
+	if l.reserve == 0 {
 		return
 	}
-	if limit := max(l.inForce(c.now, loweringLimit+c.settle), l.floors+l.ranges) + l.found; l.bounds+l.reserve > limit {
+	lowering := loweringLimit + c.settle
+	least := l.least(c.now.Add(-lowering)) // a node that hangs cannot make room
+	if limit := max(l.inForce(c.now, lowering), least+l.ranges) + l.found; l.bounds+l.reserve > limit {
 		c.fail("cap", "under %s, the bounds and a reserve of %d W may sum to %d W with %d W in force: %s", l, l.reserve, l.bounds+l.reserve, limit, c.potentials())
 	}
 }

@@ -15,11 +15,12 @@ import (
 // Each way, the enclave gets a new roster and a new offer, and either may come late.
 func TestNoNodeGetsAQuarantinesReserveWhileThatChangesHands(t *testing.T) {
 	const room = 3000
-	for _, device := range []string{"bmc", "ideal", "inband"} {
+	for _, device := range []string{"bmc", "ideal", "inband", "redfish"} {
 		for _, limit := range []string{"cap", "circuit"} {
 			t.Run(device+"/"+limit, func(t *testing.T) {
 				sheet, _ := datasheet.Named(device)
 				s := newScriptOn(t, sheet, 3, ample)
+				s.holding = !sheet.HasTimer()
 				if limit == "cap" {
 					s.enforce(state.Request{Kind: state.SetCap, Watts: 4*lowest + room})
 				} else {
@@ -61,11 +62,12 @@ func TestNoNodeGetsAQuarantinesReserveWhileThatChangesHands(t *testing.T) {
 // The nodes that pay for a raise take seconds to obey, and the idle reserve must not stand in for their watts meanwhile.
 func TestNoRaiseBorrowsAQuarantinesReserve(t *testing.T) {
 	const room = 4000
-	for _, device := range []string{"bmc", "inband"} {
+	for _, device := range []string{"bmc", "inband", "redfish"} {
 		for place, urgent := range map[string]string{"beside it": "n2", "in another enclave": "n3"} {
 			t.Run(device+"/"+place, func(t *testing.T) {
 				sheet, _ := datasheet.Named(device)
 				s := newScriptOn(t, sheet, 3, room)
+				s.holding = !sheet.HasTimer()
 				s.disobey(s.node(1))
 				s.wait(15 * time.Second)
 				s.setDemand(s.node(1), lowest)
@@ -87,6 +89,7 @@ func newReserveScript(t *testing.T, device string, limit state.Request) *script 
 	t.Helper()
 	sheet, _ := datasheet.Named(device)
 	s := newScriptOn(t, sheet, 3, ample)
+	s.holding = !sheet.HasTimer()
 	s.enforce(limit)
 	s.disobey(s.node(1))
 	s.wait(15 * time.Second)
@@ -102,7 +105,7 @@ func TestAQuarantinesReserveFollowsItsNode(t *testing.T) {
 		"a split":   {moveOf("n1", "e003"), moveOf("n1", "e001")},
 		"a removal": {{Kind: state.RemoveNodes, Nodes: "n1"}, {Kind: state.AddNodes, Nodes: "n1", To: "e002"}},
 	}
-	for _, device := range []string{"bmc", "inband"} {
+	for _, device := range []string{"bmc", "inband", "redfish"} {
 		for under, limit := range map[string]state.Request{"cap": capOf(room), "circuit": rack("n[1-4]", 4, room)} {
 			for name, requests := range changes {
 				t.Run(device+"/"+under+"/"+name, func(t *testing.T) {
@@ -124,6 +127,9 @@ func TestAQuarantinesReserveFollowsItsNode(t *testing.T) {
 							s.ask(r)
 							watch(2)
 							lift()
+							if s.holding { // a slow device first settles at its floor
+								watch(20)
+							}
 							if watch(6); where() == before {
 								t.Fatalf("n1 is still in %q", before)
 							}

@@ -6,6 +6,8 @@ import (
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/datasheet"
+	"wattlease/internal/base/power"
+	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/state"
 )
 
@@ -62,5 +64,45 @@ func TestAnUngatedGuardIsKnownSoonAfterTheSwitchOfFormats(t *testing.T) {
 	s.east.upgradedAt = 0
 	if s.wait(5 * time.Second); !saved().IsUngated() {
 		t.Error("the roots do not know it")
+	}
+}
+
+func TestAnUngatedGuardIsKnownThoughItsWordIsLostAtTheSwitch(t *testing.T) {
+	s := newSiteScript(t, "ideal", 0, func(s *siteScript) {
+		n := s.east.world.nodes[0]
+		s.east.upgradedAt, n.mode, n.ungated = clock.Never, datasheet.Enforce, true
+	})
+	n := s.east.world.nodes[0]
+	east := &script{s.east.storm, t}
+	lift := east.lose(traffic(n.self(), nil, wire.KindAnnounce))
+	s.east.upgradedAt = 0
+	s.wait(5 * time.Second)
+	lift()
+	if s.wait(10 * time.Second); !s.east.log.state.Node(n.name).IsUngated() {
+		t.Error("the roots do not know it")
+	}
+	east.lose(func(from, to *process, m wire.Message) bool {
+		if traffic(n.self(), nil, wire.KindAnnounce)(from, to, m) {
+			t.Error("its agent goes on announcing it")
+		}
+		return false
+	})
+	s.wait(10 * time.Second)
+}
+
+func TestChangesOfTheRosterHideNoUngatedNodesSilence(t *testing.T) {
+	s := newHoldScript(t, "n[1-4]", datasheet.NeverReclaim)
+	n := s.node(1)
+	n.ungated = true
+	s.restart(n.self())
+	s.wait(10 * time.Second)
+	s.rule(&rule{match: traffic(nil, nil, wire.KindReadings), delay: 100 * time.Millisecond})
+	s.powerDown(n)
+	for i := range 200 {
+		s.ask(state.Request{Kind: state.SetHardware, Nodes: "n2", Max: highest - power.Watts(1+i%2)})
+		s.wait(40 * time.Millisecond)
+	}
+	if s.log.state.Node("n1").Unlimited == 0 {
+		t.Error("it does not count as booting")
 	}
 }

@@ -6,8 +6,9 @@
 
 **Cause.** Before format 7 the roots drop that word, and a served agent announces itself only every 5 to 10 minutes.
 
-**Fix.** After the switch, the leader asks the real nodes to announce themselves.
+**Fix.** An agent whose guard is in a pod, or has parts that can pass their ranges, announces itself every 2 to 4 s until the leader says that it has that on record.
+At first the leader asked each node once, after the switch. A lost answer, or an election just then, still left the word out for minutes.
 
-**Cost.** One announcement for each. If it is lost, or the leader changes just then, the next regular one stands in.
+**Cost.** Those announcements, for as long as the roots are older than the agents.
 
-**Tests.** `TestAnUngatedGuardIsKnownSoonAfterTheSwitchOfFormats`; script `upgrade-forgets-that-a-guard-is-in-a-pod`.
+**Tests.** `TestAnUngatedGuardIsKnownSoonAfterTheSwitchOfFormats` and `TestAnUngatedGuardIsKnownThoughItsWordIsLostAtTheSwitch`; script `upgrade-forgets-that-a-guard-is-in-a-pod`.
