@@ -237,10 +237,10 @@ func (r *Root) PutBack(proofs []state.LimitProof, done func()) {
 }
 
 // TellSite has a hall pass on what it drew in the second from a date. A cluster that the site has never answered may not be the hall.
-func (r *Root) TellSite(from int64, sum wire.Sum) {
+func (r *Root) TellSite(from int64, sum wire.Sum, unbounded bool) {
 	if r.leader != nil && r.leader.borrower != nil && r.leader.borrower.heard != 0 && r.state.Tie != nil {
 		for _, to := range r.config.Site(&r.state.Tie.Ticket) {
-			r.out.Send(to, &wire.HallDrawn{HallID: r.state.Tie.HallID, From: from - r.leader.borrower.ahead, Sum: sum, Leader: r.leader.borrower.session()})
+			r.out.Send(to, &wire.HallDrawn{HallID: r.state.Tie.HallID, From: from - r.leader.borrower.ahead, Sum: sum, Leader: r.leader.borrower.session(), Unbounded: unbounded})
 		}
 	}
 }
@@ -249,7 +249,7 @@ func (r *Root) TellSite(from int64, sum wire.Sum) {
 func (r *Root) receiveHallDrawn(now clock.Time, m *wire.HallDrawn) {
 	if e := r.state.Enclave(m.Hall); e != nil && e.Hall.Serial == m.Serial && cmp.Or(m.Leader, e.Manager) == e.Manager {
 		second := (m.From - r.state.BookClock().Stepped + 500) / 1000
-		r.receiveCounts(now, &wire.Drawn{Enclave: m.Hall, Second: second, Parts: []wire.PartSum{{Sum: m.Sum, Floors: e.Hall.Floors()}}})
+		r.receiveCounts(now, &wire.Drawn{Enclave: m.Hall, Second: second, Parts: []wire.PartSum{{Sum: m.Sum, Floors: e.Hall.Floors()}}, Unbounded: m.Unbounded})
 	}
 }
 

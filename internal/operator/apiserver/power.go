@@ -96,7 +96,7 @@ func (s *server) addSeconds(ctx context.Context, summary *summary) {
 		second.Sums = maps.Clone(second.Sums) // the recorder changes them
 		sum := rec.recorder.Add(second.Second, limitsSince)
 		rec.mu.Unlock()
-		_ = s.whileLeading(ctx, func(_ clock.Time, r *root.Root) { r.TellSite(second.From, sum) })
+		_ = s.whileLeading(ctx, func(_ clock.Time, r *root.Root) { r.TellSite(second.From, sum, second.Unbounded) })
 	}
 }
 

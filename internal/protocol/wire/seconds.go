@@ -52,6 +52,8 @@ type Drawn struct {
 	ByPriority [3]power.Watts // what was measured on the nodes of jobs, in the whole enclave
 
 	Fence uint64 // the revision of its tenure, since an enclave's name can be used again; 0 from a hall, or a manager of 0.6.0
+
+	Unbounded bool // as in HallDrawn
 }
 
 // PartSum is the Sum of a part, or of the Whole.
@@ -67,6 +69,8 @@ type HallDrawn struct {
 	From int64 // the site's date in Unix milliseconds, since its clock for bills is not the hall's
 	Sum
 	Leader Session // as in its summaries
+
+	Unbounded bool // its nodes may have drawn more than the sum, since its leader is too new to know what a silent enclave held
 }
 
 // Route implements Message.
@@ -80,7 +84,7 @@ func (m *Drawn) fields(c *codec) {
 	for i := range m.ByPriority {
 		c.watts(&m.ByPriority[i])
 	}
-	c.flags(new(true)) // unused
+	c.flags(new(true), &m.Unbounded) // the first is unused
 	number(c, &m.Fence)
 }
 
@@ -100,4 +104,5 @@ func (m *HallDrawn) fields(c *codec) {
 	number(c, &m.From)
 	m.Sum.fields(c)
 	m.Leader.fields(c)
+	c.flags(&m.Unbounded)
 }

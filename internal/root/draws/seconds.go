@@ -18,6 +18,7 @@ const KeptSeconds = 10
 type sums struct {
 	told       map[teller]wire.PartSum
 	byPriority map[teller][3]power.Watts // of each enclave
+	unbounded  bool                      // some hall has said so
 
 	// These are of the second's own time, if this root led then. It is added up some seconds later, when they may all have changed.
 	floors   map[string]power.Watts      // of each circuit, and under "" the machine's
@@ -57,6 +58,7 @@ func (d *Draws) at(second int64) *sums {
 
 func (d *Draws) hearSecond(m *wire.Drawn) {
 	heard := d.at(m.Second)
+	heard.unbounded = heard.unbounded || m.Unbounded
 	for _, sum := range m.Parts {
 		key := teller{partKey{m.Enclave, sum.Part}, m.Fence}
 		if sum.Measured < heard.told[key].Measured {
@@ -166,7 +168,7 @@ func (d *Draws) Second(s *state.State, second int64) Second {
 	heard, floors := d.at(second), floorsOf(s)
 	heard.noteLines(s, heard.floors == nil)
 	all := Second{
-		drawlog.Second{Number: second, From: s.BookClock().DateOf(1000 * second), Sums: make(map[string]wire.Sum, len(floors))},
+		drawlog.Second{Number: second, From: s.BookClock().DateOf(1000 * second), Sums: make(map[string]wire.Sum, len(floors)), Unbounded: heard.unbounded},
 		make(map[string]wire.PartSum, len(s.Enclaves)), make([]power.Watts, len(wire.Drawn{}.ByPriority)),
 	}
 	totals, tellers := make(map[string]total, len(floors)), heard.tellers()

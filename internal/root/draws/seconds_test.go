@@ -80,6 +80,16 @@ func TestASilentEnclaveCountsAtWhatItHeldInThatSecond(t *testing.T) {
 	}
 }
 
+func TestASecondThatAHallCannotBoundIsUnboundedAtItsSite(t *testing.T) {
+	var d Draws
+	s, told := fourNodes(t), drawn("e001", 4000, 2000, 4000)
+	d.Begin(s, 1)
+	told.Unbounded = true
+	if d.Hear(told); !d.Second(s, 1).Unbounded {
+		t.Error("it may prove a limit")
+	}
+}
+
 func TestAnEnclavesLastSecondsAreNotBookedOnItsNamesake(t *testing.T) {
 	var d Draws
 	s := fourNodes(t)

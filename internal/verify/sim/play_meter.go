@@ -97,7 +97,7 @@ func (m *metering) sumSeconds(r *rootProcess) {
 	var seconds []draws.Second
 	seconds, heard.next = heard.Ready(r.root.State(), r.root.BillClock().Now, heard.next)
 	for _, second := range seconds {
-		r.root.TellSite(second.From, second.Sums[""])
+		r.root.TellSite(second.From, second.Sums[""], second.Unbounded)
 	}
 }
 

@@ -346,7 +346,7 @@ func TestSiteIsToldNoDrawByAClusterThatItTurnsAway(t *testing.T) {
 		return false
 	})
 	for _, w := range []*world{other, s.east.world} {
-		w.leader().root.TellSite(1000, wire.Sum{})
+		w.leader().root.TellSite(1000, wire.Sum{}, false)
 	}
 	if s.wait(time.Second); told[other] || !told[s.east.world] {
 		t.Fatal("the true hall is not the only one to tell its draw")
@@ -602,7 +602,7 @@ func TestAHallDatesItsDrawByTheSitesClocks(t *testing.T) {
 		return false
 	})
 	s.wait(time.Second)
-	s.east.leader().root.TellSite(from, wire.Sum{})
+	s.east.leader().root.TellSite(from, wire.Sum{}, false)
 	if s.wait(time.Second); (told+500)/1000 != (from-hour)/1000 {
 		t.Fatalf("the second is dated %d ms earlier", from-told)
 	}
