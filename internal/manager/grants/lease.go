@@ -46,7 +46,7 @@ type Lease struct {
 	fence   lease.Fence
 	terms   wire.Member // as the roster lists the node
 	claim   claim
-	cut     slowCut
+	cuts    []slowCut
 	landed  power.Watts   // above its floor, as last reported
 	obeyed  clock.Time    // when a report last showed that to be within its offer, or to have fallen
 	lasts   time.Duration // how long that had left then

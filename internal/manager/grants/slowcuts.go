@@ -1,7 +1,7 @@
 package grants
 
 import (
-	"time"
+	"slices"
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
@@ -15,54 +15,84 @@ import (
 // longestDelivery is how long a cut may take to arrive, over three renewals. More would put off the other nodes' cuts, and less bring them at each loss.
 const longestDelivery = 3 * lease.NodeRenewal
 
-// slowCut is the oldest grant that is under the device's setting. It is zero if there is none.
+// mostCuts bounds those that are remembered for a device that takes none.
+const mostCuts = 16
+
+// slowCut is a grant that is under the device's setting, and under all earlier such grants.
 type slowCut struct {
-	sent    clock.Time
-	seq     uint64
-	queued  bool // another write was under way
-	arrived bool
+	headroom power.Watts
+	sent     clock.Time
+	begun    clock.Time // by when a sound device has begun to write it
+	seq      uint64
+	arrived  bool
+	followed bool // another write has landed since, so nothing higher than that is on its way
 }
 
 // noteCut comes before a grant's headroom becomes the node's granted.
 func (n *Lease) noteCut(now clock.Time, headroom power.Watts) {
-	if headroom >= n.landed {
-		n.cut = slowCut{}
-	} else if n.cut.sent == 0 {
-		n.cut = slowCut{sent: now, seq: n.seq, queued: n.granted != n.landed || n.terms.FloorPending}
+	switch last := len(n.cuts) - 1; {
+	case headroom >= n.landed || n.terms.Timing.HasTimer():
+		n.cuts = nil
+	case last < 0 || headroom < n.cuts[last].headroom && last < mostCuts:
+		cut := slowCut{headroom: headroom, sent: now, begun: now, seq: n.seq}
+		if n.granted != n.landed || n.terms.FloorPending { // another write is under way
+			cut.begun = now.Add(lease.Settling(n.terms.Timing.Write))
+		}
+		n.cuts = append(n.cuts, cut)
 	}
 }
 
 // hearCut comes before a report's setting becomes the node's landed.
 func (n *Lease) hearCut(r *wire.Report) {
-	if n.cut.arrived = n.cut.arrived || r.Awaits > n.cut.seq; r.Landed < n.landed {
-		n.cut = slowCut{}
+	if len(n.cuts) == 0 {
+		return
+	}
+	n.cuts = slices.DeleteFunc(n.cuts, func(c slowCut) bool { return max(c.headroom, n.granted) >= r.Landed })
+	for i := range n.cuts {
+		c := &n.cuts[i]
+		if c.arrived = c.arrived || r.Awaits > c.seq; r.Landed != n.landed {
+			c.begun, c.followed = n.heard, r.Landed < n.landed
+		}
 	}
 }
 
-// missesCut reports whether a sound device would have shown its cut by now.
-func (n *Lease) missesCut(now clock.Time) bool {
-	var allowed time.Duration
-	switch t := n.terms.Timing; {
-	case n.cut.sent == 0 || t.HasTimer():
-		return false
-	case !n.cut.arrived:
-		allowed = longestDelivery
-	case n.cut.queued:
-		allowed = lease.Landing(t) + lease.NodeRenewal
-	default:
-		allowed = lease.Settling(t.Write) + lease.NodeRenewal
+// lateCut reports whether the node's oldest cut has not shown in the time of one write, and whether a sound device would have shown it by now.
+func (n *Lease) lateCut(now clock.Time) (late, missed bool) {
+	if len(n.cuts) == 0 {
+		return false, false
 	}
-	return now.Sub(n.cut.sent) > allowed
+	c, allowed := &n.cuts[0], lease.Settling(n.terms.Timing.Write)+lease.NodeRenewal
+	if !c.arrived {
+		missed = now.Sub(c.sent) > longestDelivery
+		return missed, missed
+	}
+	return now.Sub(c.sent) > allowed, now.Sub(c.begun) > allowed
 }
 
-// addMissedCuts counts such nodes as stuck, under a limit that does not fit.
+// ifCutFails returns the headroom that the node is then left with.
+func (n *Lease) ifCutFails() power.Watts {
+	if n.cuts[0].followed {
+		return min(n.landed, n.account.Sent())
+	}
+	return n.account.Sent()
+}
+
+// addMissedCuts counts such nodes as stuck, under a limit that does not fit. A cut that has waited behind another write may yet land in
+// time, but its failure would show too late. So the largest of those counts too. If all did, each step of a falling cap would bring more cuts.
 func (l *Limit) addMissedCuts(now clock.Time) {
 	if l.ledger.Fits() {
 		return
 	}
+	var waiting *Lease
 	for _, n := range l.leases {
-		if n.missesCut(now) {
+		switch late, missed := n.lateCut(now); {
+		case missed:
 			l.Stuck[&n.account] = n.account.Sent()
+		case late && (waiting == nil || n.ifCutFails()-n.Offer() > waiting.ifCutFails()-waiting.Offer()):
+			waiting = n
 		}
+	}
+	if waiting != nil {
+		l.Stuck[&waiting.account] = max(l.StuckWith(waiting), waiting.ifCutFails())
 	}
 }

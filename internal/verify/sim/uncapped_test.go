@@ -50,3 +50,26 @@ func TestOtherSlowDevicesAreCutInTimeForOneThatHearsNoCut(t *testing.T) {
 		lift()
 	}
 }
+
+func TestOtherSlowDevicesAreCutInTimeForOneWhoseCutWaitsAndThenFails(t *testing.T) {
+	device, _ := datasheet.Named("redfish")
+	for _, after := range []time.Duration{0, 700 * time.Millisecond, 1400 * time.Millisecond} {
+		t.Run(after.String(), func(t *testing.T) {
+			s := newScriptOn(t, device, 3, 6000)
+			s.allowForHolds()
+			n := s.node(1)
+			s.save(state.Request{Kind: state.SetHardware, Nodes: n.name, Max: lowest + 500})
+			s.wait(2 * time.Minute)
+			writes := n.writes
+			s.ask(state.Request{Kind: state.SetHardware, Nodes: n.name, Max: lowest + 400})
+			s.until("a write is under way", func() bool { return n.writes > writes })
+			n.flaws.takesNoWrite = true
+			s.wait(after)
+			s.save(capOf(1000))
+			s.wait(loweringLimit - 100*time.Millisecond) // The checker counts a replaced grant until its successor has settled, so this looks at the devices.
+			if sum := n.limit() + s.node(2).limit() + s.node(3).limit() + s.node(4).limit(); sum > 4*lowest+1000 {
+				t.Errorf("the settings sum to %v: %s", sum, s.potentials())
+			}
+		})
+	}
+}

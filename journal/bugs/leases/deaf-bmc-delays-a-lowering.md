@@ -9,8 +9,15 @@
 **Fix.** A device with no timer counts as stuck once its cut has not arrived in 1.5 s, or has arrived and not landed in its `write` and a renewal.
 That also covers a BMC that refuses the write.
 
-**What remains.** A cut that waits behind another write, and then fails, shows only after both. The other nodes' cuts are then up to a `write` and 2 s late.
+**A cut that waits.** One that waited behind another write, and then failed, still showed only after both. Four nodes were 319 W over their cap after 5 s. Until the second write is due, that history is the same as a sound one, so the others must be cut beforehand.
 
-**Cost.** None was seen: of 800 seeds from 140000005000, 92 miss `reuse`, before and after.
+| Counted as stuck once one write's time has passed | Result |
+|---|---|
+| Every cut that still waits | In time. But under a cap that falls each second most cuts wait, and nodes were written 7.5 times a minute, where a test allows 6.5 |
+| **The largest of them under each limit** | In time, and that test passes |
 
-**Tests.** `TestOtherSlowDevicesAreCutInTimeForOneThatHearsNoCut`, and the script `deaf-bmc-delays-a-lowering`.
+**What remains.** If several such cuts fail at once in one enclave, what passes the largest can still be a `write` and 2 s late.
+
+**Cost.** The first fix had none: of 800 seeds from 140000005000, 92 miss `reuse`, before and after. With the second, a lowering that meets a write under way takes up to one node's cut more from the others, until they are raised again.
+
+**Tests.** `TestOtherSlowDevicesAreCutInTimeForOneThatHearsNoCut`, `TestOtherSlowDevicesAreCutInTimeForOneWhoseCutWaitsAndThenFails`, and the script `deaf-bmc-delays-a-lowering`.
