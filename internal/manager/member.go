@@ -36,6 +36,7 @@ type member struct {
 
 	tallies nodeTallies
 	tried   triedRun
+	steps   testSteps
 }
 
 // receive takes in a report of the node's agent.
@@ -72,6 +73,7 @@ func (n *member) receive(now clock.Time, from netip.AddrPort, r *wire.Report) {
 	n.sensorFailed, n.peaking = r.SensorFailed, r.Peaking && !r.Departing
 	n.departing, n.excused, n.within = r.Departing, r.Excused, r.Within
 	n.hearOfTrial(r)
+	n.payForStep(now, r)
 	n.followDelivery(now, r)
 	n.followLapse(now, r)
 	n.hearEvidence(now, r)

@@ -15,6 +15,9 @@ import (
 // reserveWait is the time of a lowering. If a limit has room for a new quarantine's reserve, other nodes have made that by then.
 const reserveWait = 5 * time.Second
 
+// Under a ramp, one node in testTurns may step down at a time. A step is an eighth of the range, so their return is under 1% of all ranges.
+const testTurns = 16
+
 // triedRun is the run of a node's agent that last said that its device is in quarantine.
 type triedRun struct {
 	run      uint64 // 0 if only the roster has
@@ -81,7 +84,31 @@ func (n *member) testHeadroom() power.Watts {
 }
 
 // tellOfQuarantine calls no lower setting a test. That may just follow the draw, at which a stuck device reads its setting too.
-func (n *member) tellOfQuarantine(g *wire.Grant) {
+func (n *member) tellOfQuarantine(now clock.Time, g *wire.Grant) {
 	g.OnTrial, g.Cleared = n.tried.replaced, n.Cleared
 	g.Test = n.mayPass && (n.quarantined() && g.Headroom <= n.testHeadroom() || n.testing() && g.Headroom == n.testHeadroom())
+	g.Rests = g.Test && (n.isBudgeted() && !n.thrift.Budget.Affords(now, 1) || n.enclave.ramped() && !n.quarantined() && !n.hasTurn(now))
+	n.steps.tested = g.Test && g.Headroom > 0
+}
+
+// testSteps follows the steps that a node's agent makes by itself, within its grant.
+type testSteps struct {
+	tested bool // by its last grant
+	up     bool // its device was last above its floor
+}
+
+// payForStep counts a step down, and the one back, against the device's budget of writes.
+func (n *member) payForStep(now clock.Time, r *wire.Report) {
+	if n.steps.tested && n.steps.up && r.Landed == 0 && n.thrift.Budget.Begun() {
+		n.thrift.Budget.Pay(now)
+		n.thrift.Budget.Pay(now)
+	}
+	n.steps.up = r.Landed > 0
+}
+
+// hasTurn reports whether the node may step down under a ramp. A turn outlasts a step, and has at least one grant.
+func (n *member) hasTurn(now clock.Time) bool {
+	t := n.Timing
+	turn := clock.Time(max(t.Write+t.Settle+t.Window+2*t.Sample, 2*lease.NodeRenewal))
+	return (int(now/turn)+n.rosterPlace)%testTurns == 0
 }

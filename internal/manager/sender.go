@@ -188,7 +188,7 @@ func (n *member) grant(now clock.Time) {
 	g.Cause, g.AtMax, g.Ramped = n.cause(), !wire.Throttled(n.most()-g.Headroom, n.Range.Span()), e.ramped()
 	n.askInGrant(now, g)
 	g.Handle, g.Writes = n.handle, n.thrift.Budget.Tell(now)
-	n.tellOfQuarantine(g)
+	n.tellOfQuarantine(now, g)
 	e.manager.out.Send(n.Addr, g)
 }
 

@@ -35,11 +35,11 @@ type trial struct {
 // setting returns what to put into the device for a grant.
 func (t *trial) setting(now clock.Time, g *wire.Grant) power.Watts {
 	setting := g.Floor + g.Headroom
-	if t.floor = g.Floor; t.lowers {
+	if t.floor = g.Floor; t.lowers && (!g.Rests || t.asked == t.floor) {
 		setting = t.floor
 	}
 	if setting != t.asked {
-		if t.asked, t.askedAt = setting, now; t.lowers {
+		if t.asked, t.askedAt = setting, now; t.lowers && setting == t.floor {
 			t.tries, t.tried = t.tries+1, now
 		}
 	}

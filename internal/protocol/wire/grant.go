@@ -43,6 +43,7 @@ type Grant struct {
 
 	OnTrial bool // an earlier run left its device on trial, as in Report, and this run has yet to say so
 	Test    bool // the setting is a test; say when the device has Passed it
+	Rests   bool // the test is to begin no step down for now
 	Cleared bool // an operator has ended the device's quarantine
 
 	Dating Dating
@@ -71,7 +72,7 @@ func (m *Grant) fields(c *codec) {
 	number(c, &m.Pace)
 	reprieved, metered := m.hasExtras()
 	counted := m.Writes != Writes{}
-	c.flags(&m.Witness, &m.Ack, &m.Ramped, new(bool), &m.Moved, &reprieved, new(bool), &m.AtMax, &m.Held, &m.Keep, &metered, &m.OnTrial, &m.Test, &m.Cleared, &counted)
+	c.flags(&m.Witness, &m.Ack, &m.Ramped, new(bool), &m.Moved, &reprieved, new(bool), &m.AtMax, &m.Held, &m.Keep, &metered, &m.OnTrial, &m.Test, &m.Cleared, &counted, &m.Rests)
 	number(c, &m.Cause)
 	c.skipNumbers(1)
 	c.timing(&m.Timing)
@@ -90,7 +91,7 @@ func (m *Grant) packed(c *codec) {
 		fixed(b, 27, 2, &m.Manager)|fixed(b, 29, 2, &m.Floor)|fixed(b, 31, 7, &m.FloorVersion)|fixed(b, 38, 2, &m.Headroom)|fixed(b, 40, 2, &m.Want)|
 		fixed(b, 42, 4, &m.Job)|fixed(b, 46, 7, &m.Until)|fixed(b, 53, 7, &m.Anchor)|fixed(b, 60, 4, &m.Pace)|fixed(b, 64, 1, &m.Cause)|
 		millis(b, 65, &t.Write)|millis(b, 67, &t.Settle)|millis(b, 69, &t.Sample)|millis(b, 71, &t.Window))
-	c.flags(&reprieved, &metered, &m.Witness, &m.Ack, &m.Ramped, &m.AtMax, &m.Moved, &m.Held, &m.Keep, &m.OnTrial, &m.Test, &m.Cleared, &counted)
+	c.flags(&reprieved, &metered, &m.Witness, &m.Ack, &m.Ramped, &m.AtMax, &m.Moved, &m.Held, &m.Keep, &m.OnTrial, &m.Test, &m.Cleared, &counted, &m.Rests)
 	m.extras(c, reprieved, metered)
 	m.Writes.fieldsIf(c, counted)
 }
