@@ -36,6 +36,7 @@ type login struct {
 	header, value string    // that go with each request; "" until a login
 	inherited     bool      // from the last run, and not yet tried
 	proven        bool      // a request has got through with them
+	passed        time.Time // when one last did
 	next          time.Time // before which a login that has failed is not repeated
 	forbidden     time.Time // when a session was last given up for a 403
 	failure       error     // of the last login
@@ -94,7 +95,7 @@ func (c *Client) authorized(ctx context.Context, call func(api *gofish.APIClient
 var errSessionEnded = errors.New("the session has ended")
 
 // attempt keeps the lock through the first call with new credentials, or each node behind the BMC would try a wrong password.
-// For the same reason, it takes them only once a connection is free.
+// For the same reason, it takes them only once a connection is free, and sends a password alone to a BMC that may be booting.
 func (c *Client) attempt(ctx context.Context, call func(*gofish.APIClient, map[string]string) error) error {
 	l := &c.login
 	for _, t := range []turns{c.calls, l.lock} {
@@ -106,16 +107,23 @@ func (c *Client) attempt(ctx context.Context, call func(*gofish.APIClient, map[s
 	if err := c.logIn(ctx); err != nil {
 		return err
 	}
-	api, header, value, proven := l.api, l.header, l.value, l.proven
-	if proven {
+	api, header, value, proven, password := l.api, l.header, l.value, l.proven, l.kept.Password
+	hasPassword := l.kept.Token == ""
+	alone := !proven || hasPassword && time.Since(l.passed) > loginGap
+	if !alone {
 		<-l.lock
 	}
 	err := call(api.WithContext(ctx), map[string]string{header: value})
-	if proven {
+	if !alone {
 		l.lock <- struct{}{}
+	}
+	if err == nil {
+		l.passed = time.Now()
 	}
 	unauthorized, forbidden := statusOf(err) == http.StatusUnauthorized, statusOf(err) == http.StatusForbidden
 	switch {
+	case l.value == "" && unauthorized && hasPassword && password == l.kept.Password: // It was under way at another's refusal, and has used up a try too.
+		return c.refused(err)
 	case l.value != value && (unauthorized || forbidden):
 		return fmt.Errorf("%w: %w", errSessionEnded, err)
 	case l.value != value:
