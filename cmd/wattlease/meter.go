@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"wattlease/internal/base/text"
+	"wattlease/internal/config/cluster"
 	"wattlease/internal/operator/api"
 	"wattlease/internal/operator/cli"
 	"wattlease/internal/operator/meter"
@@ -45,7 +46,7 @@ func (c *meterCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return cli.Report(meterd.Run(ctx, file, roots, newLog()), false)
+	return cli.Report(meterd.Run(ctx, file, roots, cluster.MetersCache(c.Cluster), newLog()), false)
 }
 
 type meterCheckCommand struct {

@@ -31,6 +31,9 @@ const (
 	mostOfAFeed = 1e9
 )
 
+// ErrStandsAhead is what is wrong with a source that may have died while its clock was ahead.
+var ErrStandsAhead = errors.New("its newest sample is dated ahead of the server's clock, and no newer one has come")
+
 // Feeds are the A and the B feed of one circuit.
 type Feeds struct {
 	Alone     power.Watts // what either can carry
@@ -101,7 +104,10 @@ func (f *Feeds) Read(began, now clock.Time, feed int, values []Value, failure er
 	if s.well != 0 && now.Sub(s.well) > unreadAfter {
 		s.back = max(s.back, now.Add(backAfter))
 	}
-	if stamp := oldestStamp(values); stamp == 0 || stamp > s.stamp {
+	switch stamp := oldestStamp(values); {
+	case s.stamp == 0 && IsAhead(values):
+		s.stamp, s.complaint = stamp, ErrStandsAhead
+	case stamp == 0 || stamp > s.stamp:
 		s.well, s.stamp = oldest(began, values), stamp
 	}
 }

@@ -135,6 +135,23 @@ func TestAMeterThatLosesAnInputIsDoubtedUntilItIsMended(t *testing.T) {
 	}
 }
 
+func TestTheNextReaderGoesOnDoubtingAMeterThatWasCaught(t *testing.T) {
+	b := newBuilding(t, func(terms *meter.Terms) { terms.OtherRise = kW })
+	b.run(time.Minute)
+	b.meter.Gain = 0.86
+	b.run(time.Minute)
+	catch, caught := b.readers[0].Caught()
+	if b.readers[0].dead = true; !caught {
+		t.Fatal("it was not caught")
+	}
+	next := b.addReader(func(terms *meter.Terms) { terms.OtherRise = kW })
+	next.Resume(catch, b.now)
+	b.expect(5*time.Minute, most, most)
+	b.meter.Gain = 1
+	b.run(2 * time.Minute)
+	b.expect(time.Minute, 30*kW, usual)
+}
+
 // At the fallback, such a meter reads as a wrong one would beside other loads of other_most.
 func TestAMeterThatWasALittleLowIsBelievedAgain(t *testing.T) {
 	for _, lasts := range []time.Duration{6 * time.Second, 20 * time.Minute} {

@@ -29,6 +29,25 @@ type suspicions struct {
 	above   int       // how many of those in a row were above the nodes
 }
 
+// Catch is what a later reader must know of a meter that was caught.
+type Catch struct{ MeterW, NodesW, OtherW float64 }
+
+// Caught reports whether the meter has read under its nodes, and is not known to be mended.
+func (m *Meter) Caught() (Catch, bool) {
+	if m.caught == nil {
+		return Catch{}, false
+	}
+	return Catch{m.caught.meter, m.caught.nodes, m.other}, true
+}
+
+// Resume takes over what an earlier reader caught at some time.
+func (m *Meter) Resume(c Catch, at clock.Time) {
+	m.caught, m.at, m.other = &showing{c.MeterW, c.NodesW}, at, c.OtherW
+}
+
+// Pardon takes the meter for mended.
+func (m *Meter) Pardon() { m.caught, m.history, m.distrust = nil, nil, 0 }
+
 // isUnderNodes reports whether a reading is under the nodes, or comes from a meter that was and is not mended. It then has the cause.
 func (m *Meter) isUnderNodes(b bound) bool {
 	if !m.IncludesNodes {
@@ -85,10 +104,10 @@ func (m *Meter) isMended(at clock.Time) bool {
 	needed := m.readingsToMend()
 	earlier, lately := m.history[:max(len(m.history)-needed, 0)], m.history[max(len(m.history)-needed, 0):]
 	if m.above++; m.above >= needed && (m.gain(*m.caught, m.other, lately) > m.riseIn(at.Sub(m.at)) || m.hasJumped(earlier, lately)) {
-		m.caught, m.history, m.distrust = nil, nil, 0
+		m.Pardon()
 		return true
 	}
-	m.complaint = fmt.Errorf("it has read %v while the nodes behind it drew %v, and has not gained since; if it is mended, restart this reader",
+	m.complaint = fmt.Errorf("it has read %v while the nodes behind it drew %v, and has not gained since; if it is mended, remove the file that this log has named",
 		power.Watts(m.caught.meter).Round(), power.Watts(m.caught.nodes).Round())
 	return false
 }

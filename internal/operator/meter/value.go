@@ -1,6 +1,7 @@
 package meter
 
 import (
+	"slices"
 	"time"
 
 	"wattlease/internal/base/clock"
@@ -18,6 +19,7 @@ type Scrape struct {
 	Stamp    int64         // in milliseconds by the server's clock, which may be stepped
 	From, To clock.Time    // when that was, by the reader's clock, unless the server's has been stepped since
 	Every    time.Duration // since the scrape before; 0 if that is not known
+	Ahead    bool          // it is dated after the server's present, so it may have any age, unless an earlier poll had another
 }
 
 func (v *Value) isScraped() bool { return v.Scrape != Scrape{} }
@@ -38,4 +40,14 @@ func oldest(began clock.Time, values []Value) clock.Time {
 		}
 	}
 	return began
+}
+
+// IsAhead reports whether one of a poll's values says nothing of its age.
+func IsAhead(values []Value) bool {
+	return slices.ContainsFunc(values, func(v Value) bool { return v.Scrape.Ahead })
+}
+
+// HasMoved reports whether each value that was dated ahead has a newer sample in a later poll.
+func HasMoved(first, later []Value) bool {
+	return slices.EqualFunc(first, later, func(a, b Value) bool { return !a.Scrape.Ahead || b.Scrape.Stamp > a.Scrape.Stamp })
 }

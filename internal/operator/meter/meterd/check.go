@@ -56,12 +56,12 @@ func Check(ctx context.Context, f *File, ask func() api.Draw) (all []*Checked) {
 	var draw api.Draw
 	var heard clock.Time
 	var verdicts []func()
-	check := func(c Checked, sources Sources, judge func(*polled) error) {
+	check := func(c Checked, sources Sources, every time.Duration, judge func(*polled) error) {
 		p := &polled{Checked: c}
 		reading.Go(func() error {
-			p.began = clock.Uptime{}.Now()
-			p.values, p.err = sources.Read(ctx)
-			p.at = clock.Uptime{}.Now()
+			if p.read(ctx, sources); meter.IsAhead(p.values) {
+				p.awaitNewer(ctx, sources, every)
+			}
 			return nil
 		})
 		all, verdicts = append(all, &p.Checked), append(verdicts, func() {
@@ -71,15 +71,15 @@ func Check(ctx context.Context, f *File, ask func() api.Draw) (all []*Checked) {
 		})
 	}
 	for _, e := range f.Meters {
-		check(Checked{Name: e.Name}, e.Sources, func(p *polled) error { return p.judge(meter.New(heard, e.Terms, &cluster)) })
+		check(Checked{Name: e.Name}, e.Sources, e.Sample, func(p *polled) error { return p.judge(meter.New(heard, e.Terms, &cluster)) })
 	}
 	for _, e := range f.Circuits {
 		c := e.follow(0)
 		if e.Meter != nil {
-			check(Checked{Name: e.Name, Circuit: true}, e.Meter.Sources, func(p *polled) error { return cmp.Or(e.checkAgainst(draw, c, heard), p.judge(c.Meter)) })
+			check(Checked{Name: e.Name, Circuit: true}, e.Meter.Sources, e.Meter.Sample, func(p *polled) error { return cmp.Or(e.checkAgainst(draw, c, heard), p.judge(c.Meter)) })
 		}
 		for feed, sources := range e.FeedSources {
-			check(Checked{Name: e.Name, Circuit: true, Feed: feedNames[feed]}, sources, func(p *polled) error { return cmp.Or(e.checkAgainst(draw, c, heard), p.judgeFeed(e.Feeds)) })
+			check(Checked{Name: e.Name, Circuit: true, Feed: feedNames[feed]}, sources, meter.FeedPoll, func(p *polled) error { return cmp.Or(e.checkAgainst(draw, c, heard), p.judgeFeed(e.Feeds)) })
 		}
 	}
 	_ = reading.Wait() // each has kept its own error
@@ -95,6 +95,26 @@ func Check(ctx context.Context, f *File, ask func() api.Draw) (all []*Checked) {
 		verdict()
 	}
 	return all
+}
+
+func (p *polled) read(ctx context.Context, sources Sources) {
+	p.began = clock.Uptime{}.Now()
+	p.values, p.err = sources.Read(ctx)
+	p.at = clock.Uptime{}.Now()
+}
+
+// awaitNewer reads a source again until it has a newer sample, which it should have every so often.
+func (p *polled) awaitNewer(ctx context.Context, sources Sources, every time.Duration) {
+	first, until := p.values, p.at.Add(2*every+every/2)
+	for range ticks(ctx, every/2) {
+		if p.read(ctx, sources); p.err != nil || meter.HasMoved(first, p.values) {
+			return
+		}
+		if p.at > until {
+			break
+		}
+	}
+	p.err = meter.ErrStandsAhead
 }
 
 // checkAgainst gives a circuit its draw, and returns what keeps the file's terms from holding there.

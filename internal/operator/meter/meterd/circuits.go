@@ -29,6 +29,7 @@ func (r *reader) followCircuits(ctx context.Context, f *File, running *sync.Wait
 		c := e.follow(r.clock.Now())
 		circuits = append(circuits, c)
 		if m := e.Meter; m != nil {
+			r.resumeCatch("circuit", c.Meter)
 			running.Go(func() { r.poll(ctx, m.Sources, m.Sample/2, phase, readInto(c.Meter)) })
 		}
 		for feed, sources := range e.FeedSources {

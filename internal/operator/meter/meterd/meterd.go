@@ -38,6 +38,14 @@ type reader struct {
 	began   clock.Time
 	heard   clock.Time // when the roots last answered
 	outage  news
+	catches catches
+}
+
+func newReader(roots Roots, cache string, log *slog.Logger) *reader {
+	return &reader{
+		roots: roots, log: log, clock: clock.Uptime{}, began: clock.Uptime{}.Now(),
+		catches: catches{dir: cache, meters: map[string]*meter.Meter{}, kept: map[string]bool{}},
+	}
 }
 
 type followed struct {
@@ -62,21 +70,24 @@ func (n *news) changesTo(condition string) bool {
 }
 
 // Run serves the meters until the context ends, or the roots turn its token away. It leaves the loads in place, so that their fallbacks follow.
-func Run(ctx context.Context, f *File, roots Roots, log *slog.Logger) error {
+// What the next reader must know goes into the directory cache.
+func Run(ctx context.Context, f *File, roots Roots, cache string, log *slog.Logger) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer f.Close()
 	var running sync.WaitGroup
 	defer running.Wait()
 	defer stop()
-	r := &reader{roots: roots, log: log, clock: clock.Uptime{}, began: clock.Uptime{}.Now()}
+	r := newReader(roots, cache, log)
 	for _, e := range f.Meters {
 		m := &followed{Meter: meter.New(r.clock.Now(), e.Terms, &r.cluster)}
 		r.meters = append(r.meters, m)
+		r.resumeCatch("meter", m.Meter)
 		running.Go(func() { r.poll(ctx, e.Sources, e.PollEvery(), 0, readInto(m.Meter)) })
 	}
 	if len(f.Circuits) > 0 {
 		r.followCircuits(ctx, f, &running)
 	}
+	running.Go(func() { r.keepCatches(ctx) })
 	log.Info("reading", "meters", len(f.Meters), "circuits", len(f.Circuits))
 	for range ticks(ctx, meter.Turn) {
 		if err := r.turn(ctx, &running); err != nil {

@@ -153,7 +153,7 @@ func (a *answer) dateLast(samples []model.SamplePair, polledEvery time.Duration)
 	age := a.present.Sub(stamp)
 	scrape := meter.Scrape{Stamp: int64(stamp), From: a.asked.Add(-age), To: min(a.told.Add(-age), a.samplesArrived)}
 	if scrape.From > a.samplesArrived {
-		scrape.From = a.asked.Add(-polledEvery)
+		scrape.From, scrape.Ahead = a.asked.Add(-polledEvery), true
 	}
 	if len(samples) > 1 {
 		scrape.Every = stamp.Sub(samples[len(samples)-2].Timestamp)

@@ -1,0 +1,13 @@
+# A dead source whose last sample was dated ahead passed for live
+
+**Found by** a reading of the code, by a model.
+
+**How it showed.** `meter check` called it ok, and a reader that had just started counted its feed as live for 2.5 s.
+
+**Cause.** Such a sample is dated by the poll that first has it, and the first poll has no earlier one to compare it with.
+
+**Fix.** It counts only once a newer sample has come. The check waits for that, for two and a half samples.
+
+**Cost.** A check of such a source takes one scrape longer.
+
+**Tests.** `TestACheckWaitsForASampleThatIsDatedAheadToMove` and `TestAFeedWhoseFirstSampleIsDatedAheadCountsOnlyOnceItHasAnother`.
