@@ -1,11 +1,11 @@
 #!/usr/bin/env bash
-# Needs the repository's history, or OLD_GUARD. Two real nodes of 0.5.0 are upgraded by every step of deploying.md, which restarts roots, managers and agents, and no guard.
+# Needs the repository's history, or OLD_GUARD. Two real nodes of 0.6.0, whose guards are still those of 0.5.0, are upgraded by every step of deploying.md, which restarts roots, managers and agents, and no guard.
 # One GPU of r1 is idle, and `node test` is run on both nodes.
 # Right: "The load must want clearly more than that from every part, or the node passes only `partly`" (quarantine.md). Or `status`, which "shows who runs which version", says that the upgrade is unfinished.
 # Wrong: `status` shows no old program, and r1 has "passed", though nothing has tested that GPU. The guard of 0.5.0 runs until the node's next boot, and does not report Slack.
 # CONTROL=1 restarts the guards too.
 # shellcheck disable=SC2016
-NEW=$WL WL=$FORMAT5; source "$(dirname "$0")/../lib/lib.sh"; source "$(dirname "$0")/../lib/partslib.sh"
+NEW=$WL WL=$FORMAT6; source "$(dirname "$0")/../lib/lib.sh"; source "$(dirname "$0")/../lib/partslib.sh"
 if [[ -z ${OLD_GUARD:-} ]]; then
 	OLD_GUARD=$D/old-guard; mkdir "$D/old"
 	{ git archive e078e9ea | tar -x -C "$D/old" && go build -C "$D/old" -o "$OLD_GUARD" ./cmd/wattlease-guard; } || unfit "no old guard"

@@ -11,15 +11,18 @@ import (
 )
 
 // Node 0 is cut from 1,000 W to make a lower offer fit. Its device takes 8 s over that, and a lease lasts 2.8 s.
-func TestOnlyAFailedCutOfASlowDeviceCostsTheOthers(t *testing.T) {
+// A cut that waits behind a raise to 1,100 W looks the same for 4 s whether or not it then fails.
+func TestOnlyALateCutOfASlowDeviceCostsTheOthers(t *testing.T) {
 	for name, c := range map[string]struct {
 		lands, answersUntil time.Duration
+		waits               bool
 		otherKeeps          power.Watts
 	}{
-		"it lands and settles":        {2 * time.Second, time.Minute, 1000},
-		"it lands behind a write":     {4 * time.Second, time.Minute, 1000},
-		"it never lands":              {time.Minute, time.Minute, 400},
-		"the node hangs as it is cut": {time.Minute, 0, 400},
+		"it lands and settles":        {2 * time.Second, time.Minute, false, 1000},
+		"it lands behind a write":     {4 * time.Second, time.Minute, true, 300},
+		"it fails behind a write":     {time.Minute, time.Minute, true, 300},
+		"it never lands":              {time.Minute, time.Minute, false, 400},
+		"the node hangs as it is cut": {time.Minute, 0, false, 400},
 	} {
 		t.Run(name, func(t *testing.T) {
 			b := newServingBench(2, 2000)
@@ -32,7 +35,7 @@ func TestOnlyAFailedCutOfASlowDeviceCostsTheOthers(t *testing.T) {
 				b.report(place, wire.Report{Landed: 1000, Holding: 1000, Until: clock.Never})
 			}
 			cut, other := b.whole().leases[0], b.whole().leases[1]
-			if c.lands == 4*time.Second { // that write
+			if c.waits {
 				b.confirm(2100)
 				cut.Raise(1100)
 				cut.Grant(b.now, &g)
