@@ -9,4 +9,4 @@ A node's wait for a cut also counted from an earlier grant of a floor, even afte
 
 With both mended, six machines of synchronous jobs lost 13.2% of their work in place of 21.7, and eleven shapes misplaced 4.7% in place of 5.2. No release had this device.
 
-**Tests.** `TestOnlyAFailedCutOfASlowDeviceCostsTheOthers` and `TestACutBehindAFloorHasItsOwnTimeToSettle`.
+**Tests.** `TestOnlyALateCutOfASlowDeviceCostsTheOthers` and `TestACutBehindAFloorHasItsOwnTimeToSettle`.

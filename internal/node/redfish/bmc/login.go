@@ -107,22 +107,33 @@ func (c *Client) attempt(ctx context.Context, call func(*gofish.APIClient, map[s
 	if err := c.logIn(ctx); err != nil {
 		return err
 	}
-	api, header, value, proven, password := l.api, l.header, l.value, l.proven, l.kept.Password
-	hasPassword := l.kept.Token == ""
-	alone := !proven || hasPassword && time.Since(l.passed) > loginGap
+	api, header, sent := l.api, l.header, credentials{l.value, l.kept.Password, l.kept.Token == "", l.proven}
+	alone := !sent.proven || sent.isPassword && time.Since(l.passed) > loginGap
 	if !alone {
 		<-l.lock
 	}
-	err := call(api.WithContext(ctx), map[string]string{header: value})
+	err := call(api.WithContext(ctx), map[string]string{header: sent.value})
 	if !alone {
 		l.lock <- struct{}{}
 	}
 	if err == nil {
 		l.passed = time.Now()
 	}
+	return c.judgeAnswer(ctx, sent, err)
+}
+
+// credentials are those that a call went out with. Another may have changed the login's since.
+type credentials struct {
+	value, stamp       string
+	isPassword, proven bool
+}
+
+// judgeAnswer takes in what a call's result says of its credentials.
+func (c *Client) judgeAnswer(ctx context.Context, sent credentials, err error) error {
+	l, value, proven := &c.login, sent.value, sent.proven
 	unauthorized, forbidden := statusOf(err) == http.StatusUnauthorized, statusOf(err) == http.StatusForbidden
 	switch {
-	case l.value == "" && unauthorized && hasPassword && password == l.kept.Password: // It was under way at another's refusal, and has used up a try too.
+	case l.value == "" && unauthorized && sent.isPassword && sent.stamp == l.kept.Password: // It was under way at another's refusal, and has used up a try too.
 		return c.refused(err)
 	case l.value != value && (unauthorized || forbidden):
 		return fmt.Errorf("%w: %w", errSessionEnded, err)
