@@ -101,3 +101,4 @@
 - [A hall borrowed from a site that was rolled back past a change of its roots](hall-follows-a-rolled-back-site.md)
 - [A hall's `why` and previews missed what its site does](halls-answers-miss-the-site.md)
 - [A site with many metered halls had no time left to lead](many-metered-halls.md)
+- [A site could prove a limit with a second that its hall could not bound](site-proves-an-unbounded-second.md)

@@ -135,3 +135,9 @@
 - [Under a raised floor a sound node passed only partly](raised-floor-passes-only-partly.md)
 - [An upgrade forgot that a guard is in a pod](upgrade-forgets-that-a-guard-is-in-a-pod.md)
 - [A new quarantine's test borrowed another's reserve](new-quarantine-borrows-a-reserve.md)
+- [An old guard passed a node with an idle part](upgrade-leaves-the-old-guard.md)
+- [A quarantine forgot a draw past the range](quarantine-forgets-a-draw-past-the-range.md)
+- [A BMC node that was added again lent its quarantine's reserve](bmc-added-again-lends-its-reserve.md)
+- [Changes of a roster hid a DaemonSet's silent node](roster-changes-hide-a-boot.md)
+- [A test's steps passed a ramp, and a budget of writes](test-steps-pass-a-ramp.md)
+- [A shared BMC got a third wrong password](basic-auth-sends-a-third-password.md)

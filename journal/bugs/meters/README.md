@@ -26,3 +26,5 @@
 - [A mended meter stayed in doubt](mended-meter-stays-in-doubt.md)
 - [Rising loads passed for the repair of a meter](rising-loads-pardon-a-meter.md)
 - [A scrape was taken for a reading that had just ended](scrape-of-an-old-reading.md)
+- [A restarted reader believed a meter that had been caught](restart-forgets-a-caught-meter.md)
+- [A dead source whose last sample was dated ahead passed for live](dead-source-dated-ahead.md)
