@@ -24,6 +24,7 @@ day; [docs/performance.md](../docs/performance.md) has the current ones.
 | | [baselines](baselines.md) | Which rivals are fair? |
 | | [baseline](baseline.md) | What did the first whole version score, run by run? |
 | | [earlier-figures](earlier-figures.md) | What did earlier controllers score? |
+| | [bounds](bounds.md) | What does each bound forget, and does it say so? |
 | | [real-figures](real-figures.md) | Which builds do the manual's figures come from, and how do they compare with 0.3.0? |
 | Protocol | [ledger](ledger.md) | How does one ledger serve both levels? |
 | | [manager-kernel](manager-kernel.md) | Which part of a manager can break the cap? |

@@ -284,7 +284,7 @@ type RunTime struct {
 type EndedJob struct {
 	ID    string `json:"id" minLength:"1" maxLength:"128"`
 	AgoMS int64  `json:"ago_ms" minimum:"0" maximum:"86400000"`
-	Held  bool   `json:"held,omitempty" doc:"It was requeued, and may have been suspended by hand at that time"`
+	Held  bool   `json:"held,omitempty" doc:"It was requeued, and may have stopped running at any time since the last list, as if it was suspended by hand or had a slow epilog"`
 }
 
 // CreateToken makes an account.

@@ -68,6 +68,26 @@ func TestAFullListWithSharesAndDatesIsTaken(t *testing.T) {
 	})
 }
 
+func TestAFullListIsTakenWhateverItsJobsAreCalled(t *testing.T) {
+	clustertest.Virtual(t, func(t *testing.T) {
+		r := start(t)
+		long := strings.Repeat("<", 256) // each takes six bytes in JSON
+		var list api.ReconcileJobs
+		for i := range state.MostJobs(256) {
+			list.Jobs = append(list.Jobs, api.JobNotice{ID: fmt.Sprint(i), Name: long, Nodes: "elsewhere", JobOwner: api.JobOwner{User: "ana"}})
+		}
+		last := &list.Jobs[len(list.Jobs)-1]
+		last.Nodes, list.Jobs[0].Nodes = "n001", "n002"
+		if _, err := r.Admin.ReconcileJobs(t.Context(), list); err != nil {
+			t.Fatal(err)
+		}
+		jobs := must(r.Admin.Jobs(t.Context())).Jobs
+		if len(jobs) != 2 || jobs[0].User != "ana" || jobs[1].User != "ana" || jobs[0].Name+jobs[1].Name != long {
+			t.Errorf("want both owners and one name: %+v", jobs)
+		}
+	})
+}
+
 // awaitForwarding returns once a follower knows the leader, and passes calls on to it.
 func (r rig) awaitForwarding(follower int) {
 	if !poll.Until(func() bool {
@@ -169,10 +189,14 @@ func TestOneChangeIsBoundedByTheClustersSize(t *testing.T) {
 			}
 			return `{"jobs":[` + strings.Join(lines, ",") + "]}"
 		}
+		var wordy []string
+		for i := range 9000 {
+			wordy = append(wordy, fmt.Sprintf(`{"name":"c%062d","nodes":"n%062d","limit_w":5000}`, i, i))
+		}
 		leader := r.leader()
 		r.want(leader, r.AdminToken, "/v1/floors", `{"nodes":"n[1-20000]","floor_w":1300}`, http.StatusBadRequest, "may name 10512")
 		r.want(leader, r.AdminToken, "/v1/jobs/reconcile", jobs(100, "", "n[001-256]"), http.StatusBadRequest, "may name 12560")
-		r.want(leader, r.AdminToken, "/v1/jobs/reconcile", jobs(5000, strings.Repeat("x", 250), "n001"), http.StatusBadRequest, "may have 1025600")
+		r.want(leader, r.AdminToken, "/v1/circuits/import", `{"circuits":[`+strings.Join(wordy, ",")+"]}", http.StatusBadRequest, "may have 1025600")
 		r.want(leader, r.AdminToken, "/v1/jobs/reconcile", jobs(2000, "mostly elsewhere", "n001,other[1-99]"), http.StatusOK, "revision")
 	})
 }

@@ -20,7 +20,8 @@ const (
 	// bytesPerName is the length of a hostlist, for each registered node, from which a notice's is rewritten.
 	bytesPerName = 16
 
-	// bytesPerJob is how much text one change may have, for each job that the cluster takes.
+	// bytesPerJob is how much text one change may have, for each job that the cluster takes. A list of jobs may fill the body, since users
+	// choose their names, and a long one is applied in parts.
 	bytesPerJob = 100
 
 	// A reconciliation's nodes, and nodesPerLine for each of its jobs, come to at most longestList.
@@ -183,7 +184,7 @@ func checkSize(r *state.Request, named, nodes int) error {
 		return problemf(api.CodeInvalid, "the list has %d jobs on %d nodes; its nodes plus %d for each job may come to %d, so leave out the smallest jobs",
 			len(r.Jobs), named, nodesPerLine, longestList)
 	}
-	if size, most := r.TextSize(), state.MostJobs(nodes)*bytesPerJob; size > most {
+	if size, most := r.TextSize(), state.MostJobs(nodes)*bytesPerJob; size > most && r.Kind != state.ReconcileJobs {
 		return problemf(api.CodeInvalid, "the request has %d bytes of ids, names and hostlists, and on this cluster one change may have %d", size, most)
 	}
 	return nil

@@ -199,11 +199,6 @@ func (c *Client) SetJobPriority(ctx context.Context, r api.SetJobPriority) (api.
 	return c.change(ctx, "/v1/jobs/priority", &r)
 }
 
-// ReconcileJobs replaces the list of running jobs.
-func (c *Client) ReconcileJobs(ctx context.Context, r api.ReconcileJobs) (api.Saved, error) {
-	return c.change(ctx, "/v1/jobs/reconcile", &r)
-}
-
 // CreateToken makes an account.
 func (c *Client) CreateToken(ctx context.Context, r api.CreateToken) (api.Saved, error) {
 	return c.change(ctx, "/v1/tokens/create", &r)

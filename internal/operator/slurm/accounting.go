@@ -41,7 +41,7 @@ func DateRuns(ctx context.Context, roots scheduler.Roots, priorities Priorities,
 	if err != nil {
 		return fmt.Errorf("no run was dated: %w", err)
 	}
-	d := dater{roots: anyRoots{roots}, priorities: priorities, queue: map[string]queuedJob{}, users: map[string]string{}, sharing: last.sharing, listed: last.asked, offset: scheduler.ClockOffset(asked, saved.Now, time.Now())}
+	d := dater{roots: roots, priorities: priorities, queue: map[string]queuedJob{}, users: map[string]string{}, sharing: last.sharing, listed: last.asked, offset: scheduler.ClockOffset(asked, saved.Now, time.Now())}
 	for _, j := range last.queue {
 		d.queue[j.id()] = j
 	}

@@ -3,8 +3,6 @@ package slurm
 import (
 	"cmp"
 	"slices"
-
-	"wattlease/internal/base/hostlist"
 )
 
 // Slurm's database is a copy of what slurmctld knows. It stays wrong for good if a message is lost, and some versions spoil
@@ -19,6 +17,9 @@ func (d *dater) credible(records []record, now int64) (kept []record, disputed b
 		return cmp.Or(cmp.Compare(a.part, b.part), cmp.Compare(a.key.submitted, b.key.submitted))
 	})
 	for i := range records {
+		if i+1 < len(records) {
+			d.endAtResize(&records[i], records[i+1])
+		}
 		if goesOn(records, i) {
 			d.endAtRequeue(&records[i+1], records[i].nodes)
 		}
@@ -43,16 +44,22 @@ func goesOn(records []record, i int) bool {
 	return r.resized && i+1 < len(records) && records[i+1].number == r.number && records[i+1].key.submitted <= r.end+roundingSlack
 }
 
+// endAtResize mends the row before a resize, if Slurm has left it running. The next row then begins as it is submitted, which that of a requeued job does not.
+func (d *dater) endAtResize(r *record, next record) {
+	at, requeued := next.key.submitted, d.queue[r.id()].submitted.Unix() > r.key.submitted
+	follows := next.number == r.number && r.start <= at && next.start <= at
+	if r.end == 0 && !r.everSuspended && follows && !requeued && hasShrunk(r.nodes, next.nodes) {
+		r.end, r.used, r.resized = at, at-r.start, true
+	}
+}
+
+// hasShrunk reports whether the second hostlist has only nodes of the first, and not all of them.
+func hasShrunk(before, after string) bool { return lacksAny(after, before) && !lacksAny(before, after) }
+
 // endAtRequeue mends the row after a resize, if Slurm has written a later run's end into it. One that has not simply given up nodes may have that run's too.
 func (d *dater) endAtRequeue(r *record, nodesBefore string) {
 	requeued := d.queue[r.id()].submitted.Unix()
-	if requeued <= r.key.submitted || r.end <= requeued+roundingSlack || r.everSuspended {
-		return
-	}
-	had, _ := hostlist.Expand(nodesBefore) // both were read before
-	kept, _ := hostlist.Expand(r.nodes)
-	either := slices.Concat(had, kept)
-	if slices.Sort(either); len(kept) < len(had) && len(slices.Compact(either)) == len(had) {
+	if requeued > r.key.submitted && r.end > requeued+roundingSlack && !r.everSuspended && hasShrunk(nodesBefore, r.nodes) {
 		r.end, r.used = requeued, requeued-r.start
 	}
 }

@@ -38,6 +38,20 @@ func TestRowsThatSlurmctldContradictsDateNothing(t *testing.T) {
 	}
 }
 
+func TestARowThatWasLeftRunningEndsAtTheResizeThatFollows(t *testing.T) {
+	for start, want := range map[int64]int64{150: 150, 100: 150, 170: 0} { // the last row is of a requeue
+		rows := []record{
+			{job: job{number: "7", nodes: "n[1-4]"}, key: recordKey{"7", 99}, start: 100},
+			{job: job{number: "7", nodes: "n1"}, key: recordKey{"7", 150}, start: start, end: 190},
+		}
+		var resized int64
+		if kept, _ := new(dater).credible(rows, 201); len(kept) == 2 && goesOn(kept, 0) {
+			resized = kept[0].end
+		}
+		expect(t, resized, want)
+	}
+}
+
 func TestDatingPassesAnHourWithNoEndThoughSdiagFails(t *testing.T) {
 	s := newAccountedSite(t, 100, "none", []any{"1", "1", 9910, 9910, 9920, "COMPLETED"})
 	expect(t, s.date(""), nil)

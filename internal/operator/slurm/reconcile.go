@@ -18,9 +18,6 @@ import (
 // cancelled while suspended at the suspension, and its hook runs later. Those that started first are the likeliest.
 const maxNoticedEnds = 1000
 
-// maxMissedStarts is how many starts a list dates. The roots use only those since the last list, so the newest are kept.
-const maxMissedStarts = 10_000
-
 // Reconciled describes a list that the roots have taken.
 type Reconciled struct {
 	Hall    string `json:"hall,omitempty"`    // set by a caller that serves several
@@ -72,8 +69,9 @@ func Reconcile(ctx context.Context, roots scheduler.Roots, priorities Priorities
 	requeues := readRequeues(ctx, queue)
 	list := listOf(queue, priorities, known, asked, time.Now())
 	list.AsOf = before.Revision
+	doubtLateRequeues(ctx, &list, queue, known)
 	omitKnown(&list, known)
-	saved, err := sendList(ctx, anyRoots{roots}, list, requeues)
+	saved, err := sendList(ctx, roots, list, requeues)
 	done := Reconciled{Jobs: len(list.Jobs) - saved.Ignored, Ignored: saved.Ignored, Warning: saved.Note, listed: map[string]api.JobNotice{}, known: known, queue: queue, asked: asked}
 	if done.unregistered, done.sharing = saved.Unregistered, sharing; unshared != nil {
 		done.Warning = strings.TrimPrefix(fmt.Sprintf("%s; new jobs on shared nodes have no shares yet, as %v", done.Warning, unshared), "; ")
@@ -123,7 +121,6 @@ func listOf(queue []queuedJob, priorities Priorities, known map[string]*api.Job,
 		addTimes(&list, j, known[j.id()], asked, now)
 	}
 	presumeResumed(&list, completing)
-	list.Started = list.Started[max(len(list.Started)-maxMissedStarts, 0):]
 	return list
 }
 

@@ -3,6 +3,7 @@ package slurm
 import (
 	"fmt"
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
@@ -107,6 +108,12 @@ func TestAListDatesTheStartsOfJobsThatTheRootsLack(t *testing.T) {
 		"A=2 S=970 M=0:10", // it was suspended
 		"A=3 S=N/A M=N/A")
 	expect(t, got.Started, []api.StartedJob{{ID: "0", AgoMS: 29_500}})
+}
+
+func TestAListDatesTheStartOfEveryJobThatTheRootsLack(t *testing.T) {
+	queue := slices.Repeat([]queuedJob{{phase: running, start: time.Unix(970, 0), used: 30 * time.Second}}, 50_000)
+	now := time.Unix(1000, 0)
+	expect(t, len(listOf(queue, testPriorities, nil, now, now).Started), len(queue))
 }
 
 func TestAListDatesOnlySoManyEndsThatTheRootsHaveHad(t *testing.T) {

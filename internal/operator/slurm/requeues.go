@@ -1,6 +1,7 @@
 package slurm
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -63,6 +64,30 @@ func hasAccounting(ctx context.Context) bool {
 	return !slices.Contains([]string{"accounting_storage/none", "(null)"}, config["AccountingStorageType"])
 }
 
+// doubtLateRequeues is for the requeued jobs that the roots have running. The list dates their ends by their new submissions,
+// which come only after their nodes' epilogs. So if there are epilogs, nothing shows how long they ran after the list before.
+func doubtLateRequeues(ctx context.Context, list *api.ReconcileJobs, queue []queuedJob, known map[string]*api.Job) {
+	late := map[string]bool{}
+	for _, j := range queue {
+		if j.requeuedSince(known[j.id()]) {
+			late[j.id()] = true
+		}
+	}
+	if len(late) == 0 || !mayHaveEpilogs(ctx) {
+		return
+	}
+	for i, j := range list.Ended {
+		list.Ended[i].Held = j.Held || late[j.ID]
+	}
+}
+
+func mayHaveEpilogs(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, requeuesWait)
+	defer cancel()
+	config, err := readConfig(ctx, "Epilog", "Epilog[0]") // since 24.05 there may be several
+	return err != nil || cmp.Or(config["Epilog[0]"], config["Epilog"], "(null)") != "(null)"
+}
+
 func addPartitionsNodes(ctx context.Context, all []requeue) {
 	if len(all) == 0 {
 		return
@@ -78,7 +103,7 @@ func addPartitionsNodes(ctx context.Context, all []requeue) {
 	})
 }
 
-// sendList adds the requeues, unless the roots are too old to take them.
+// sendList adds the requeues, unless their partitions' hostlists take the list past the roots' limits.
 func sendList(ctx context.Context, roots scheduler.Roots, list api.ReconcileJobs, requeues []requeue) (api.Saved, error) {
 	fuller := list
 	for _, j := range requeues {

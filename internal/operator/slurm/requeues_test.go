@@ -33,3 +33,16 @@ func TestARequeueThatIsTooOldToDateIsLeftOut(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEpilogPutsTheDateOfARequeueInDoubt(t *testing.T) {
+	queue := []queuedJob{{job: job{number: "1"}, submitted: time.Unix(970, 0)}, {job: job{number: "2"}, submitted: time.Unix(800, 0)}}
+	running := &api.Job{Started: time.Unix(900, 0)}
+	for scontrol, want := range map[string]bool{"echo 'Epilog = (null)'": false, "echo 'Epilog = /e'": true, "echo 'Epilog[0] = /e'": true, "exit 1": true} {
+		standIns(t, map[string]string{"scontrol": scontrol})
+		synctest.Test(t, func(t *testing.T) {
+			list := api.ReconcileJobs{Ended: []api.EndedJob{{ID: "1"}, {ID: "2"}}}
+			doubtLateRequeues(t.Context(), &list, queue, map[string]*api.Job{"1": running, "2": running})
+			expect(t, list.Ended, []api.EndedJob{{ID: "1", Held: want}, {ID: "2"}})
+		})
+	}
+}

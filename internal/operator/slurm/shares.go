@@ -67,11 +67,12 @@ func readShares(ctx context.Context) (s sharing, _ error) {
 }
 
 // shareOf returns what a job holds of its average node. Slurm counts GPUs among what it has allocated only if it accounts for them, so otherwise the job's request serves.
-// A job with all its nodes' CPUs has no share. The allocation may be for more nodes than are named, since squeue leaves out those whose epilogs are over.
+// A job with all its nodes' CPUs has no share. The allocation may be for more nodes than are named, since squeue leaves out those whose epilogs are over,
+// or for fewer, since accounting may not yet know of a resize.
 func (s sharing) shareOf(nodes string, a allocation) api.Share {
 	var named, theirCPUs float64
 	_ = hostlist.Each(nodes, func(name []byte) { named, theirCPUs = named+1, theirCPUs+float64(s.cpus[string(name)]) }) // one that waits has none
-	count, cpus := max(numberIn(a.allocated, allocatedNodes), named), numberIn(a.allocated, allocatedCPUs)
+	count, cpus := cmp.Or(numberIn(a.allocated, allocatedNodes), named), numberIn(a.allocated, allocatedCPUs)
 	if cpus == 0 || cpus*named >= theirCPUs*count {
 		return api.Share{}
 	}
@@ -93,13 +94,13 @@ func gpusIn(request string) (sum float64) {
 	return sum
 }
 
-// addShares gives records the shares that squeue has just listed, or for jobs that it has forgotten those of Slurm's accounting.
+// addShares gives records the shares that squeue has just listed. Those that it has forgotten, as before a resize, come from Slurm's accounting.
 func (d *dater) addShares(ctx context.Context, records []record) {
 	forgotten := map[recordKey]*record{}
 	var keys []recordKey
 	for i := range records {
 		r := &records[i]
-		if listed, known := d.queue[r.id()]; known && listed.start.Unix() == r.start {
+		if listed, known := d.queue[r.id()]; known && listed.start.Unix() == r.start && !r.resized {
 			r.share = d.sharing.shareOf(r.nodes, d.sharing.allocations[listed.number])
 		} else if d.sharing.cpus != nil {
 			forgotten[r.key], keys = r, append(keys, r.key)
@@ -107,7 +108,7 @@ func (d *dater) addShares(ctx context.Context, records []record) {
 	}
 	_ = readSacctOf(ctx, keys, []string{"AllocTRES%1000"}, nil, func(key recordKey, f []string) { // without them, the dates are still right
 		if r := forgotten[key]; r != nil {
-			r.share = d.sharing.shareOf(r.nodes, allocation{allocated: f[0]})
+			r.share = d.sharing.shareOf(r.nodes, allocation{allocated: f[0], perNode: d.sharing.allocations[key.number].perNode})
 		}
 	})
 }

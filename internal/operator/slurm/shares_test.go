@@ -2,6 +2,7 @@ package slurm
 
 import (
 	"testing"
+	"time"
 
 	"wattlease/internal/operator/api"
 )
@@ -21,10 +22,23 @@ func TestAJobsShareIsWhatItHoldsOfItsAverageNode(t *testing.T) {
 		{"n2", "cpu=4,node=4,gres/gpu=8", "gres:gpu:2", "N/A", api.Share{GPUs: 2, CPUs: 1}}, // the other nodes' epilogs are over
 		{"n2", "cpu=12,node=4", "gres:gpu:2", "N/A", api.Share{GPUs: 2, CPUs: 3}},
 		{"n2", "cpu=32,node=4", "N/A", "N/A", api.Share{}},
+		{"n[1-2]", "cpu=4,node=1", "N/A", "N/A", api.Share{CPUs: 4}}, // it has just given back a node
 		{"", "cpu=2,node=1", "N/A", "N/A", api.Share{}},
 	} {
 		if got := s.shareOf(c.nodes, allocation{c.allocated, c.perNode, c.perJob}); got != c.want {
 			t.Errorf("%+v gives %+v", c, got)
 		}
 	}
+}
+
+func TestARowFromBeforeAResizeHasTheShareOfThatTime(t *testing.T) {
+	standIns(t, map[string]string{"sacct": `echo "${SLURM_TIME_FORMAT%?s}900|7|cpu=10,node=2"`})
+	seven := job{number: "7", nodes: "n[1-2]"}
+	d := dater{
+		queue:   map[string]queuedJob{"7": {job: seven, start: time.Unix(910, 0)}},
+		sharing: sharing{cpus: map[string]int{"n1": 8, "n2": 8}, allocations: map[string]allocation{"7": {allocated: "cpu=2,node=1", perNode: "gres:gpu:1"}}},
+	}
+	records := []record{{job: seven, key: recordKey{"7", 900}, start: 910, resized: true}}
+	d.addShares(t.Context(), records)
+	expect(t, records[0].share, api.Share{GPUs: 1, CPUs: 5})
 }

@@ -139,17 +139,31 @@ func (d *listDater) dateJob(id string) {
 	case d.Ran[id] != 0:
 		d.applyTotal(t, began, until)
 	case began != 0:
-		if t.runsNow() && (d.Last.At != 0 || d.Format5 && d.Cluster.Job(id).Started == d.At) { // the second may follow a run that only a file had
-			t.fill(between(began, until), false)
-		}
+		d.applyStart(t, end, began, until)
 	case wasSuspended && t.runsNow(): // it has been resumed at some time since
 		t.fillUndated(between(d.Last.At, until), true)
 	case wasSuspended && d.mayHaveResumed(id) && (end != 0 || waited.Ended != 0): // it may have run until its end
 		t.fillUndated(between(d.Last.At, min(until, cmp.Or(waited.Ended, until))), true)
 	case !wasSuspended && d.endedHeld[id]: // it may have been suspended at any time since the last list
-		t.undate(between(max(d.Last.At, d.Last.Dated[id], d.knownSince()), until))
+		t.undate(between(d.lastKnown(id), until))
 	}
 	t.save()
+}
+
+// applyStart is for a job that has run ever since it began. end is that of its run before, or 0.
+func (d *listDater) applyStart(t *timeline, end, began, until int64) {
+	id := t.line.Name
+	if t.runsNow() && (d.Last.At != 0 || d.Format5 && d.Cluster.Job(id).Started == d.At) { // the second may follow a run that only a file had
+		t.fill(between(began, until), false)
+	}
+	if _, wasSuspended := d.WasSuspended[id]; d.Format7 && d.endedHeld[id] && !wasSuspended && end < began {
+		t.undate(between(d.lastKnown(id), end))
+	}
+}
+
+// lastKnown returns the date up to which a list or accounting has said what a job did.
+func (d *listDater) lastKnown(id string) int64 {
+	return max(d.Last.At, d.Last.Dated[id], d.knownSince())
 }
 
 // mayHaveResumed takes a job that was suspended. A scheduler that gives totals has none for a job that it has requeued. One that was still suspended by hand is then held.
@@ -186,7 +200,7 @@ func (d *listDater) applyUndatedEnd(t *timeline, run *Job, began int64) {
 	if next := d.Cluster.Job(run.ID); next != nil && !next.Owner.MayBe(run.Owner) && d.Last.At < t.startOf(run) {
 		return // only notices have dated this run, so the other job's start ends it as its notice would have
 	}
-	known := max(d.Last.At, d.Last.Dated[run.ID], t.startOf(run), d.knownSince())
+	known := max(d.lastKnown(run.ID), t.startOf(run))
 	if booked := d.Book.Find(run.Key); booked != nil && booked.Listed.Until != 0 { // a file knows of a list that a recovery lost
 		known = max(known, d.Book.DateOf(booked.Listed.Until))
 	}

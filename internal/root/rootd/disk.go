@@ -1,7 +1,6 @@
 package rootd
 
 import (
-	"slices"
 	"time"
 
 	"wattlease/internal/root/consensus"
@@ -50,8 +49,23 @@ func (d disk) Encode(encode func() []byte) {
 	})
 }
 
-func (s *Server) anyDiskLow() bool {
-	return slices.ContainsFunc(s.Replicas().Replicas, func(m consensus.Member) bool { return m.DiskLow })
+func (s *Server) anyDiskLow() bool { return needsLowDisk(s.Replicas().Replicas) }
+
+// needsLowDisk reports whether the roots lack a majority without one whose disk is nearly full. Until then, such a root is no worse than a dead one.
+func needsLowDisk(roots []consensus.Member) bool {
+	var voters, sound, low int
+	for _, m := range roots {
+		if !m.Role.Votes() {
+			continue
+		}
+		voters++
+		if m.DiskLow {
+			low++
+		} else if m.Phase == consensus.Trusted && !m.Stalled {
+			sound++
+		}
+	}
+	return low > 0 && 2*sound <= voters
 }
 
 // watchRoom tells the replica whether the disk is nearly full, so that the leader can warn of that.

@@ -212,6 +212,15 @@ func TestAJobThatIsHeldAfterARequeueHasAGapSinceTheLastList(t *testing.T) {
 	}
 }
 
+func TestARequeueOfUnknownDateLeavesAGapThoughTheJobHasStartedAgain(t *testing.T) {
+	d := newDated(t)
+	d.start(10)
+	d.list(30, "running", 0, 0, 0)
+	d.requeued = true
+	d.list(200, "running", 180, 0, 55)
+	d.want("10-55[30-55] 180-")
+}
+
 func TestASuspendedJobThatIsNotHeldAfterARequeueHasAGapSinceTheLastList(t *testing.T) {
 	d := newDated(t)
 	d.start(10)

@@ -10,4 +10,4 @@
 
 **Tests.** `TestRunsThatEndTogetherAreKeptUntilTheyAreCounted` and `TestWithTinyBoundsABillIsRightOrHasAGapThatIsExplained`; on real processes `months-end-forgets-uncounted-jobs` and `months-end-loses-sharers-energy`.
 
-**Cost.** Above about 33 ends a second, the book is up to six times as large. Its snapshots were too, until they were [compressed](../../flooded-snapshots.md). A root whose disk is nearly full refuses job notices for those five minutes.
+**Cost.** Above about 33 ends a second, the book is up to six times as large. Its snapshots were too, until they were [compressed](../../flooded-snapshots.md). Roots that [depend on a nearly full disk](../roots/one-low-disk-holds-up-jobs.md) refuse job notices for those five minutes.

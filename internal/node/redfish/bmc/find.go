@@ -17,8 +17,8 @@ import (
 // WholeNode is what a limit covers that leaves no part out.
 const WholeNode = "node"
 
-// maxMembers bounds the reading of a collection. A DGX has about 50 chassis.
-const maxMembers = 256
+// maxPages bounds the reading of a collection, whose pages may lead in a circle.
+const maxPages = 256
 
 // Node is what a BMC offers for one of its nodes.
 type Node struct {
@@ -104,17 +104,21 @@ func (f *finder) get(path string, into any) (found bool) {
 }
 
 func (f *finder) members(path string) (paths []string) {
-	for pages := 0; pages < maxMembers && len(paths) < maxMembers; pages++ {
+	for range maxPages {
 		var page collection
 		if !f.get(path, &page) {
-			break
+			return paths
 		}
 		for _, m := range page.Members {
 			paths = append(paths, m.Path)
 		}
 		path = page.Next
 	}
-	return paths[:min(len(paths), maxMembers)]
+	if path != "" { // the rest might have had a limit
+		f.err = fmt.Errorf("one of its collections has over %d pages", maxPages)
+		return nil
+	}
+	return paths
 }
 
 // hosts returns the systems that are nodes. NVIDIA's baseboard is listed as a system too, but is part of one.

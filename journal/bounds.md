@@ -1,0 +1,25 @@
+# What each bound forgets
+
+**Problem.** Several bugs of 0.6.0 were bounds that dropped something with no word. The rule is that past a bound, either the request is refused, or the bill has a gap and `status` says why.
+
+A model listed the constants of the root, the manager, the node and the operator's tools whose names begin with `max`, `most` or `kept`, and read the uses of those that drop, fold or truncate. Bounds with other names were not searched for.
+Those that only refuse a request, or drop a message that is sent again, are left out here.
+
+| Bound | Past it | Silent? |
+|---|---|---|
+| The book's `mostWeight`, `maxDatedStays`, `maxOwed` | A gap, and `bills_incomplete` | No |
+| `maxStays`, `maxSlices`, `maxTaken` | Counted time is folded. A later date leaves more of a gap | No |
+| A day's `maxBytes` | The day takes only totals, and `bills_incomplete` says so | No |
+| `maxNames`, `maxRows`, `maxNamed` | The rest are summed in one row | No |
+| `maxPeriods`, `maxTallies`, `maxLooks` | More of the past is reported as unknown | No |
+| An agent's `maxStints` and `maxStretches` | A late question gets a gap | No |
+| Kubernetes' `mostKeptStints`, Slurm's `mostSuspended`, `mostDated` | A gap is not filled by dates | No |
+| `maxDeferred` | A resumed job is found by the next list, whose totals give it its time | No |
+| `maxEndings` | More sessions end than were named | On the safe side |
+| `maxWrites`, `maxCuts`, `maxFalls` | The rest count as the highest, or the latest | On the safe side |
+| `MaxHistory`, `MaxEvents`, `MaxSpells` | The oldest go | The manual gives them |
+| `MaxJobParts` | An enclave's smallest jobs are balanced only within it | Yes, but it costs only work |
+| `maxMissedStarts` | Starts were not dated | It was, and is [gone](bugs/bills/long-names-block-every-list.md) |
+| `bytesPerJob`, `MaxBody` | Every list was refused, for good | [Fixed](bugs/bills/long-names-block-every-list.md) |
+| A BMC's `maxMembers` | Limits and sensors were missed | It was, and is [gone](bugs/machines/long-collections-are-cut-short.md) |
+| `maxBindings`, `maxEndedSpells` | A count that comes over 64 changes of the binding limit late names the cap as its cause. Its energy is right | **Yes** |
