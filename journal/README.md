@@ -43,6 +43,7 @@ day; [docs/performance.md](../docs/performance.md) has the current ones.
 | | [unlimited-machines](unlimited-machines.md) | What does a machine count for while it may have no limit? |
 | | [one-account](one-account.md) | What must a site and its halls know of each other? |
 | | [hall-credits](hall-credits.md) | How does a site make room for its halls' loads? |
+| | [promised-room](promised-room.md) | How does a later limit keep room that nobody can refuse to take? |
 | | [log-on-the-path](log-on-the-path.md) | How much of a rebalance waits for a commit? |
 | | [finding-managers](finding-managers.md) | How do nodes and managers find each other? |
 | | [overload](overload.md) | What gives way when CPU or network runs out? |

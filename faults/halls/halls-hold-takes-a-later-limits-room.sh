@@ -1,7 +1,7 @@
 #!/bin/bash
 # A site saves a limit of 170kW 30 s ahead, which is called enforced, since no node has a hold. One of its two halls then tells its nodes to keep their settings when cut off, and their agent hangs.
 # Right (A3; limits.md: "a new hold ... that would take that room is refused"): the hold is refused or not called enforced, or the limit holds. CONTROL=1 leaves the hold out.
-# Wrong: the hall knows nothing of the limit, and calls the hold enforced at once. The limit is passed by 100kW for as long as the agent hangs.
+# Wrong: the hall knew nothing of the limit, and called the hold enforced at once. The limit was passed by 100kW for as long as the agent hung.
 # shellcheck source=/dev/null
 source "$(dirname "$0")/../lib/sitelib.sh"
 site 380kW; cluster a 2; hung=$!; cluster b 3; admit a 80kW; admit b 80kW; reach a 190 30; reach b 190 30

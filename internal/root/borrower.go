@@ -159,6 +159,9 @@ func (b *borrower) returnable() power.Watts {
 
 // headroom returns what the leader has to share out, under its own ceiling and any site.
 func (l *leader) headroom() power.Watts {
+	if l.root.doubtsDisks() {
+		return 0
+	}
 	if l.borrower == nil {
 		return l.cap.Headroom()
 	}
@@ -401,7 +404,7 @@ type LoanView struct {
 	Silence time.Duration     // since the site was last heard, or since this leader took office
 	Binds   bool              // the base and the loan leave less than the hall's own ceiling does
 	Rivals  *allocate.Rivals  // the other halls; nil unless it borrows, and the site has told of them
-	Site    *wire.SiteCeiling // as last told; nil until then, and under a site of 0.5.0
+	Site    *wire.SiteCeiling // as last told; nil until then
 }
 
 func (b *borrower) view(now clock.Time) *LoanView {

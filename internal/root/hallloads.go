@@ -40,6 +40,7 @@ func (l *leader) changedHallLoads(now clock.Time) (changed []state.HallLoads) {
 			if e.tenure.ping.KeepsCredit && e.whole().use.Stuck <= e.Held { // or its silent nodes have what it would pay
 				next.Credit.Paid = max(fitsNow-due, 0)
 			}
+			next.Credit.Paid = max(next.Credit.Paid, min(e.hasPaid(credit), next.Counted-due))
 		}
 		if next.Loads != saved || next.Credit != (state.CreditUpdate{Watts: credit.Published.Watts, Held: credit.Held, Paid: credit.Paid}) || s.IsOutdated(credit) {
 			changed = append(changed, next)
@@ -64,6 +65,19 @@ func (e *enclave) loads(now clock.Time) wire.Loads {
 		loads.Counted = loads.WhenSilent
 	}
 	return loads
+}
+
+// hasPaid returns how much of its loads a hall says that it has taken off its own nodes. An older summary may not say that those cuts are unproven.
+func (e *enclave) hasPaid(c state.LoadCredit) power.Watts {
+	ping := &e.tenure.ping
+	switch paid := max(ping.Loads.Counted-ping.Unpaid, 0); {
+	case !ping.KeepsCredit:
+		return 0
+	case e.tenure.summary.Roster < ping.Revision:
+		return min(paid, c.Paid)
+	default:
+		return paid
+	}
 }
 
 // sendsNoPings reports whether a hall's loads may have gone to their fallbacks unheard. A hall applies one 10 s ahead, which leaves time for this wait and for a lowering.

@@ -60,3 +60,25 @@ func BenchmarkTheMostHalls(b *testing.B) {
 		}
 	})
 }
+
+func TestASiteServesNoLeaderOfAHallWhosePingIsTooOld(t *testing.T) {
+	d, ping := meteredSite(1)
+	takesOffice := func(leader wire.Session) bool {
+		summary := wire.Summary{Tenure: wire.Tenure{Session: leader}, Renewal: wire.Renewal{Number: 1}}
+		d.Receive(d.now, netip.MustParseAddrPort("127.0.0.1:1"), &wire.HallSummary{HallID: ping.HallID, Terms: wire.HallTerms{Base: wire.Base{Watts: 3000}}, Summary: summary})
+		d.wait(sweep)
+		return d.state.Enclave(ping.Hall).Manager == leader
+	}
+	old := wire.Session{Manager: 1, Run: 2}
+	data := new(wire.Encoder).Append(nil, &wire.HallPing{HallID: ping.HallID, Leader: old})
+	for {
+		if m, err := new(wire.Decoder).Decode(data); err == nil && wire.IsTooOld(m) {
+			d.ping(m.(*wire.HallPing))
+			break
+		}
+		data = data[:len(data)-1]
+	}
+	if takesOffice(old) || !takesOffice(wire.Session{Manager: 1, Run: 3}) {
+		t.Errorf("the hall's leader is %+v", d.state.Enclave(ping.Hall).Manager)
+	}
+}

@@ -26,7 +26,6 @@ type HallView struct {
 	Usable      power.Watts // as in wire.HallPing
 	Simulated   int         // likewise
 	Untold      int         // likewise
-	Outdated    bool        // its leader runs 0.5.0, which tells of no loads
 
 	MinimumShort power.Watts // by how much its minimum is cut, since those that the halls want pass the site's ceiling
 }
@@ -68,7 +67,7 @@ func (s stranger) view(now clock.Time) string {
 }
 
 func (l *leader) receiveHallSummary(now clock.Time, from netip.AddrPort, m *wire.HallSummary) {
-	report := state.HallReport{HallID: m.HallID, Leader: m.Summary.Session, Terms: m.Terms, Census: state.Census{Nodes: m.Nodes}}
+	report := state.HallReport{HallID: m.HallID, Leader: m.Summary.Session, Terms: m.Terms, Census: state.Census{Nodes: m.Nodes}, Renewal: m.Summary.Renewal.Number}
 	e := l.byName[m.Hall]
 	known := e != nil && l.state.Knows(e.Enclave, m.Serial, report.Leader.Manager)
 	switch {
@@ -82,7 +81,7 @@ func (l *leader) receiveHallSummary(now clock.Time, from netip.AddrPort, m *wire
 	}
 	l.state.DropNewerFields(&report) // as the log would, or the terms would be news for ever
 	inOffice := known && e.Fence != 0 && e.Manager == report.Leader
-	if inOffice && m.Summary.Renewal.Number <= e.tenure.summary.Renewal.Number {
+	if number := m.Summary.Renewal.Number; inOffice && (number <= e.tenure.summary.Renewal.Number || number < e.Hall.Renewal) {
 		return
 	}
 	if known && e.holdsOff(now, &report) {
@@ -106,7 +105,7 @@ func (l *leader) receiveHallSummary(now clock.Time, from netip.AddrPort, m *wire
 	ping := &e.tenure.ping
 	e.tenure.terms, e.tenure.unanswered, e.tenure.hall = m.Terms, m.Unanswered, HallView{
 		Nodes: int(m.Nodes), Jobs: int(m.Jobs), Ceiling: m.Ceiling, Alone: m.Alone,
-		Usable: ping.Usable, Simulated: int(ping.Simulated), Untold: int(ping.Untold), Outdated: ping.Serial != 0 && !ping.AsksCeiling,
+		Usable: ping.Usable, Simulated: int(ping.Simulated), Untold: int(ping.Untold),
 	}
 }
 
@@ -210,11 +209,15 @@ func (l *leader) adoptStuckLoans() {
 
 // savedReport returns a report that would change nothing.
 func (e *enclave) savedReport() state.HallReport {
-	return state.HallReport{HallID: wire.HallID{Hall: e.Name, Serial: e.Hall.Serial}, Leader: e.Manager, Terms: e.Hall.Terms, Census: e.Hall.Census}
+	return state.HallReport{HallID: wire.HallID{Hall: e.Name, Serial: e.Hall.Serial}, Leader: e.Manager, Terms: e.Hall.Terms, Census: e.Hall.Census, Renewal: e.Hall.Renewal}
 }
 
 // answerPing is the work of any of a site's roots.
 func (r *Root) answerPing(now clock.Time, from netip.AddrPort, m *wire.HallPing) {
+	if wire.IsTooOld(m) {
+		r.noteOldHall(m)
+		return
+	}
 	pong := wire.HallPong{HallID: m.HallID, Place: m.Place, HasReal: r.state.HasReal}
 	if r.leader != nil && m.Leader.Manager != 0 {
 		if e := r.leader.byName[m.Hall]; e != nil && r.state.Knows(e.Enclave, m.Serial, m.Leader.Manager) {
@@ -232,6 +235,17 @@ func (r *Root) answerPing(now clock.Time, from netip.AddrPort, m *wire.HallPing)
 		}
 		r.out.Send(from, &told)
 	}
+}
+
+// noteOldHall has the summaries of a leader refused whose program is too old.
+func (r *Root) noteOldHall(m *wire.HallPing) {
+	if m.Leader.Run == 0 {
+		return
+	}
+	if r.oldHalls == nil {
+		r.oldHalls = map[string]wire.Session{}
+	}
+	r.oldHalls[m.Hall] = m.Leader
 }
 
 // hearPing takes in that of a leader, of the hall or of a copy. As for agents, a true restore keeps one of the roots.
@@ -302,9 +316,7 @@ func (e *enclave) fromReserve(claim allocate.Claim) allocate.Claim {
 	if has == 0 || has >= e.lendsFrom || len(claim.Zones) == 0 || e.tenure.ping.Serial == 0 {
 		return claim
 	}
-	var rest allocate.Demand
-	rest.Sum([]allocate.Claim{claim}, e.lendsFrom-has, power.Max)
-	return allocate.Claim{Fixed: rest.Fixed, Zones: []*allocate.Zone{{Wants: &rest.Wants, Top: water.Top}}}
+	return partOf(claim, e.lendsFrom-has, power.Max)
 }
 
 // complete adds to a report what the hall tells in its pings, or until one has come, what the log has.
@@ -334,7 +346,7 @@ func (o hallsOutbox) Send(to netip.AddrPort, m wire.Message) {
 	offer := m.(*wire.Offer)
 	e := o.root.leader.byName[offer.Enclave]
 	h := e.savedHall
-	message := wire.HallOffer{HallID: wire.HallID{Hall: offer.Enclave, Serial: h.Serial}, Declared: h.Terms.Declared, Left: h.Terms.Left, Offer: *offer, Date: o.root.dateMillis()}
+	message := wire.HallOffer{HallID: wire.HallID{Hall: offer.Enclave, Serial: h.Serial}, Declared: e.lease.Echo(), Left: h.Terms.Left, Offer: *offer, Date: o.root.dateMillis()}
 	message.Watched, message.Minimum = h.Terms.Watched > 0, max(h.Minimum-e.minimumShort, 0)
 	message.Roots = o.root.rootsVersion()
 	if !h.Outside() { // an operator may remove such a hall at any moment

@@ -7,6 +7,7 @@ import (
 
 	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/wire"
+	"wattlease/internal/root/offers"
 	"wattlease/internal/root/state"
 )
 
@@ -31,7 +32,7 @@ func (l *lastHallOffer) Send(_ netip.AddrPort, m wire.Message) { l.HallOffer = *
 
 func TestASiteRenewsALoanWithoutALookAtItsState(t *testing.T) {
 	var sent lastHallOffer
-	hall := &enclave{savedHall: &state.Hall{Serial: 2, Heard: true, Published: wire.Base{Watts: 3000}}}
+	hall := &enclave{lease: new(offers.Enclave), savedHall: &state.Hall{Serial: 2, Heard: true, Published: wire.Base{Watts: 3000}}}
 	lentOut := &Root{out: &sent, leader: &leader{byName: map[string]*enclave{"a": hall}}}
 	hallsOutbox{lentOut}.Send(netip.AddrPort{}, &wire.Offer{Tenure: wire.Tenure{Enclave: "a"}})
 	if sent.Serial != 2 || sent.Base.Watts != 3000 {

@@ -87,3 +87,11 @@ func (r *Root) SilentHolds(now clock.Time) (all SilentHolds) {
 	}
 	return all
 }
+
+// Shortfalls returns the later limits for whose sake a leader cuts enclaves with holds.
+func (r *Root) Shortfalls() []state.Shortfall {
+	if r.leader == nil {
+		return nil
+	}
+	return r.leader.books.Shortfalls()
+}

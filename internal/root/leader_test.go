@@ -30,14 +30,17 @@ type desk struct {
 	probes   map[netip.AddrPort]wire.Probe // the last one to each address, unless it is nil
 	offerTo  netip.AddrPort                // where the last offer went
 	offer    wire.Offer                    // the last one sent
+
+	elsewhere [consensus.MaxReplicas]consensus.Caches
 }
 
 func (d *desk) Propose(data []byte) { d.proposed = append(d.proposed, data) }
 func (d *desk) Barrier(id uint64)   { d.barrier = id }
 
-func (d *desk) Stand(consensus.Standing) {}
-func (d *desk) CommonFormat() uint8      { return uint8(state.Newest) }
-func (d *desk) NewcomerElsewhere() bool  { return false }
+func (d *desk) Stand(consensus.Standing)                                 {}
+func (d *desk) CommonFormat() uint8                                      { return uint8(state.Newest) }
+func (d *desk) CachesElsewhere() [consensus.MaxReplicas]consensus.Caches { return d.elsewhere }
+func (d *desk) NewcomerElsewhere() bool                                  { return false }
 
 func (d *desk) Committed() consensus.Commit { return consensus.Commit{} }
 func (d *desk) Remind(c consensus.Commit)   { d.reminded = c }

@@ -76,6 +76,7 @@ func (r *ramp) lower(fallen power.Watts) { r.allowed = max(r.allowed-float64(fal
 func (r *ramp) extend(now clock.Time, watts power.Watts) {
 	r.allowed += float64(watts)
 	r.transits.floors.add(now, watts)
+	r.transits.fromHeadroom += max(watts, 0) // an entry may take the allowance before the next rebalance
 }
 
 // shed takes in watts that nodes have stopped wanting. Those that may not pass to other nodes come off the ramp.

@@ -5,6 +5,7 @@ import (
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/protocol/wire"
+	"wattlease/internal/root/consensus"
 	"wattlease/internal/root/state"
 )
 
@@ -12,33 +13,64 @@ import (
 // the cache of a manager or an agent shows the difference, by today's list of roots. So roots that have all rebooted take no manager
 // until the caches that they hear agree with them, or an operator confirms. The log keeps that doubt through restarts.
 //
-// The first cache to be heard may be an old one. So one that knows better brings the doubt back, but only for a while, or any node's key
-// could stop the cluster at any time. After that its own node still refuses these roots' managers; see package datagram.
+// The first cache to be heard may be an old one, and the removed root may never have stopped. So a cache that proves a later list raises
+// the doubt at any time, whichever root hears it. A list from roots of 0.6.0 has no proof. It counts only for a while after a reboot, or
+// any node's key could stop the cluster at any time. Its own node still refuses these roots' managers; see package datagram.
 
-// lateCaches is how long after the doubt's end a cache can bring it back. It covers the boot of a whole machine in stages.
+// lateCaches is how long after the doubt's end a cache with no proof can bring it back. It covers the boot of a whole machine in stages.
 const lateCaches = 30 * time.Minute
 
 // reboot is what one process of a root knows of that.
 type reboot struct {
-	heardCache  bool              // some manager or agent has followed an epoch
-	latestRoots wire.RootsVersion // that any of them has
+	heardCache bool // some manager or agent has followed an epoch
+	heard      caches
 
 	recent  bool       // the doubt may come back: it ended less than lateCaches ago, and not on an operator's word
 	doubted clock.Time // when there was last a reason for it
 }
 
-func (b *reboot) hear(m wire.Message) {
+// caches has the latest versions of the list of roots that managers and agents have shown. Only those of the state's epoch count as proven.
+type caches struct{ claimed, proven wire.RootsVersion }
+
+func (c caches) passedOn() consensus.Caches {
+	return consensus.Caches{Claimed: c.claimed, Proven: c.proven}
+}
+
+func (r *Root) hearCache(m wire.Message) {
+	b := &r.reboot
 	switch m := m.(type) {
 	case *wire.Hello:
-		b.hearCache(m.Leader.Epoch, m.LatestRoots())
+		b.heardCache, b.heard.claimed = b.heardCache || m.Leader.Epoch != 0, b.heard.claimed.Later(m.LatestRoots())
+		r.takeAsProven(m.LatestRoots()) // a manager's key could break the cap anyway
 	case *wire.Announce:
-		b.hearCache(m.Followed, m.Roots.Has.Later(m.Cleared))
+		latest := m.Roots.Has.Later(m.Cleared)
+		b.heardCache, b.heard.claimed = b.heardCache || m.Followed != 0, b.heard.claimed.Later(latest)
+		if m.Proof != 0 && latest.After(r.rootsVersion()) && r.config.ProveRoots != nil && m.Proof == r.config.ProveRoots(latest) {
+			r.takeAsProven(latest)
+		}
 	}
 }
 
-func (b *reboot) hearCache(followed uint64, roots wire.RootsVersion) {
-	b.heardCache = b.heardCache || followed != 0
-	b.latestRoots = b.latestRoots.Later(roots)
+func (r *Root) takeAsProven(v wire.RootsVersion) {
+	if h := &r.reboot.heard; v.Epoch == r.state.Epoch && (v.Epoch != h.proven.Epoch || v.After(h.proven)) {
+		h.proven = v
+	}
+}
+
+// allCaches adds what the other roots have heard.
+func (r *Root) allCaches() caches {
+	all := caches{claimed: r.reboot.heard.claimed}
+	prove := func(v wire.RootsVersion) {
+		if v.Epoch == r.state.Epoch {
+			all.proven = all.proven.Later(v)
+		}
+	}
+	prove(r.reboot.heard.proven)
+	for _, c := range r.log.CachesElsewhere() {
+		all.claimed = all.claimed.Later(c.Claimed)
+		prove(c.Proven)
+	}
+	return all
 }
 
 func (r *Root) isAfterReboot() bool { return r.config.AfterReboot != nil && r.config.AfterReboot() }
@@ -61,13 +93,14 @@ func (b *reboot) noteRequest(request *state.Request, result state.Result) {
 
 // isOutvoted reports whether a late cache has shown a change of the roots that this one lacks. Another epoch's may be a rehearsal's.
 func (r *Root) isOutvoted() bool {
-	latest := r.reboot.latestRoots
-	return r.reboot.recent && latest.Epoch == r.state.Epoch && latest.After(r.rootsVersion())
+	all, own := r.allCaches(), r.rootsVersion()
+	return all.proven.After(own) && all.proven.Index > r.state.OutvotedBy() || r.reboot.recent && all.claimed.Epoch == r.state.Epoch && all.claimed.After(own)
 }
 
 // isVouchedFor reports whether a cache has been heard, and none has shown a change of the roots that this one lacks.
 func (r *Root) isVouchedFor() bool {
-	return r.reboot.heardCache && !r.reboot.latestRoots.After(r.rootsVersion())
+	own := r.rootsVersion()
+	return r.reboot.heardCache && !r.allCaches().claimed.After(own) && r.state.OutvotedBy() <= own.Index
 }
 
 func (r *Root) rootsVersion() wire.RootsVersion {
@@ -88,8 +121,11 @@ func (r *Root) hasNewDoubt() bool {
 // turnsAway reports whether a leader must answer a manager as a follower would. The manager would otherwise show a cache that it had only just been given.
 func (r *Root) turnsAway(m wire.Message) bool {
 	_, isHello := m.(*wire.Hello)
-	return isHello && (r.state.Doubts.Has(state.DoubtDisks) && !r.isVouchedFor() || r.hasNewDoubt())
+	return isHello && (r.doubtsDisks() || r.hasNewDoubt())
 }
+
+// doubtsDisks reports whether a leader must share out nothing. A manager that it took before the doubt still has its enclaves.
+func (r *Root) doubtsDisks() bool { return r.state.Doubts.Has(state.DoubtDisks) && !r.isVouchedFor() }
 
 // weighReboot has a leader begin or end the doubt.
 func (r *Root) weighReboot() {
@@ -97,12 +133,12 @@ func (r *Root) weighReboot() {
 	case ls.weighing:
 	case r.state.Doubts.Has(state.DoubtDisks) && r.isVouchedFor():
 		ls.proposeOnDisks(state.DisksTrusted)
-	case r.hasNewDoubt():
+	case r.hasNewDoubt(), r.state.Doubts.Has(state.DoubtDisks) && r.allCaches().proven.Index > max(r.state.OutvotedBy(), r.rootsVersion().Index):
 		ls.proposeOnDisks(state.DisksDoubted)
 	}
 }
 
 func (ls *leadership) proposeOnDisks(verdict state.DiskVerdict) {
 	ls.weighing = true
-	ls.propose(state.Command{Disks: verdict}, func(state.Result, error) { ls.weighing = false })
+	ls.propose(state.Command{Disks: verdict, LaterRoots: ls.root.allCaches().proven}, func(state.Result, error) { ls.weighing = false })
 }

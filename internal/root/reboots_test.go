@@ -6,8 +6,11 @@ import (
 	"time"
 
 	"wattlease/internal/base/datasheet"
+	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/lease"
+	"wattlease/internal/protocol/water"
 	"wattlease/internal/protocol/wire"
+	"wattlease/internal/root/consensus"
 	"wattlease/internal/root/state"
 )
 
@@ -17,6 +20,7 @@ func (d *desk) restart(rebooted bool, heard ...wire.Message) {
 	d.Root = New(Config{
 		AfterReboot:  func() bool { return rebooted && d.index <= elected },
 		RootsVersion: func() wire.RootsVersion { return wire.RootsVersion{Epoch: d.state.Epoch, Index: 5} },
+		ProveRoots:   func(v wire.RootsVersion) uint64 { return 100 + v.Index },
 	}, d, d)
 	if err := d.Restore(saved); err != nil {
 		panic(err)
@@ -109,5 +113,72 @@ func TestALateCacheBringsTheDoubtBackForAWhile(t *testing.T) {
 				t.Error("the cache outweighs an operator")
 			}
 		})
+	}
+}
+
+func TestAProvenCacheRaisesTheDoubtAtAnyTimeWhicheverRootHearsIt(t *testing.T) {
+	const epoch = 2000
+	genesis := state.Genesis{Epoch: epoch, Limits: state.Limits{Min: 1200, Max: 3100, MinEnclave: 1}, Cap: 4400, Nodes: "n[1-2]"}
+	later := wire.RootsVersion{Epoch: epoch, Index: 6}
+	stale := &wire.Announce{Node: "unknown", Followed: epoch, Hardware: datasheet.Hardware{ID: 7}}
+	show := func(proof uint64) func(*desk) {
+		m := *stale
+		m.Roots.Has, m.Proof = later, proof
+		return func(d *desk) { d.Receive(d.now, agentAddr, &m) }
+	}
+	passOn := func(c consensus.Caches) func(*desk) { return func(d *desk) { d.elsewhere[0] = c } }
+	for name, c := range map[string]struct {
+		hear             func(*desk)
+		rebooted, doubts bool
+	}{
+		"a proof":                            {show(106), false, true},
+		"another list's proof":               {show(105), false, false},
+		"a follower's proof":                 {passOn(consensus.Caches{Claimed: later, Proven: later}), false, true},
+		"a follower's claim":                 {passOn(consensus.Caches{Claimed: later}), false, false},
+		"a follower's claim, after a reboot": {passOn(consensus.Caches{Claimed: later}), true, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := newDeskFor(genesis)
+			d.restart(c.rebooted, stale)
+			if c.hear(d); d.takesNewManager() == c.doubts || d.state.Doubts.Has(state.DoubtDisks) != c.doubts {
+				t.Fatalf("the doubts are %b", d.state.Doubts)
+			}
+			if !c.doubts || c.rebooted {
+				return
+			}
+			d.elsewhere[0] = consensus.Caches{}
+			if d.restart(false, stale); d.takesNewManager() {
+				t.Fatal("a restart and an old cache have ended the doubt")
+			}
+			d.save(state.Request{Kind: state.ConfirmLimits})
+			d.restart(false)
+			if c.hear(d); !d.takesNewManager() {
+				t.Error("the cache outweighs an operator")
+			}
+		})
+	}
+}
+
+func TestADoubtCutsAManagerThatWasTakenBeforeIt(t *testing.T) {
+	const epoch = 2000
+	d := newDeskFor(state.Genesis{Epoch: epoch, Limits: state.Limits{Min: 1200, Max: 3100, MinEnclave: 1}, Cap: 4400, Nodes: "n[1-2]"})
+	d.restart(false)
+	var wants water.Curve
+	for knot := range wants {
+		wants[knot] = 2000
+	}
+	renewal := uint64(0)
+	offered := func() power.Watts {
+		for range 5 {
+			renewal++
+			d.summarize(wire.Summary{Renewal: wire.Renewal{Number: renewal}, Roster: d.state.Revision, Uses: []wire.Use{{Wants: &wants}}})
+			d.wait(2 * sweep)
+		}
+		return d.offer.Headroom
+	}
+	before := offered()
+	d.elsewhere[0].Proven = wire.RootsVersion{Epoch: epoch, Index: 6}
+	if after := offered(); before == 0 || after != 0 {
+		t.Errorf("it was offered %v, and then %v", before, after)
 	}
 }

@@ -94,9 +94,11 @@ type Config struct {
 	// Roots returns the cluster's own, by which a site knows its restores. Only a hall needs it.
 	Roots func() wire.RootSums
 
-	// AfterReboot, if set, is consensus.Replica.AfterReboot. RootsVersion, if set, is that of the saved list of roots. See reboots.go.
+	// AfterReboot, if set, is consensus.Replica.AfterReboot. RootsVersion, if set, is that of the saved list of roots,
+	// and ProveRoots makes a list's Proof. See reboots.go.
 	AfterReboot  func() bool
 	RootsVersion func() wire.RootsVersion
+	ProveRoots   func(wire.RootsVersion) uint64
 
 	// Knock, if set, lets a leader learn at once that a manager's process has ended.
 	Knock placement.Knock
@@ -125,6 +127,7 @@ type Root struct {
 	keepers    keepers
 	complaints complaints
 	uplink     uplink
+	oldHalls   map[string]wire.Session // see noteOldHall
 	reboot     reboot
 
 	leadership *leadership // nil unless it leads
@@ -267,9 +270,12 @@ func (r *Root) Receive(now clock.Time, from netip.AddrPort, m wire.Message) {
 	if fromHall := m.Route().From == wire.RoleHall; fromHall != r.state.IsSite || r.holdsBack(m) { // a hall's key could sign a node's messages too
 		return
 	}
-	r.reboot.hear(m)
+	r.hearCache(m)
 	switch m := m.(type) {
 	case *wire.HallSummary:
+		if old, found := r.oldHalls[m.Hall]; found && old == m.Summary.Session {
+			return
+		}
 		r.hearComplaint(now, m)
 	case *wire.HallPing:
 		r.answerPing(now, from, m)
@@ -357,7 +363,7 @@ func (r *Root) standing(now clock.Time) consensus.Standing {
 		return r.siteStanding(now)
 	}
 	newcomer, deaf := r.agents.Standing()
-	return consensus.Standing{Favour: r.favour.Count(now), Newcomer: newcomer, Deaf: deaf, Linked: r.uplink.works(now), Unlinked: r.isUnlinked(now)}
+	return consensus.Standing{Favour: r.favour.Count(now), Newcomer: newcomer, Deaf: deaf, Linked: r.uplink.works(now), Unlinked: r.isUnlinked(now), Caches: r.reboot.heard.passedOn()}
 }
 
 // Submit saves a request. done is called once, and must not call the Root.

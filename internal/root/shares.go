@@ -94,12 +94,22 @@ func (b *budget) gather(now clock.Time) {
 	b.claims = b.claims[:0]
 	for _, n := range b.lines {
 		claim := n.enclave.fromReserve(n.enclave.claim(now))
+		if most, bounded := n.Bound(); bounded && len(claim.Zones) > 0 {
+			claim = partOf(claim, 0, max(most, claim.Fixed))
+		}
 		claim.Fixed = max(claim.Fixed, n.Reserve())            // a trial outlasts the loan of a hall that is cut off
 		claim.Fine = n.enclave.leader.state.Schedule.Ramp != 0 // its margin may have no room for a coarse step
 		claim.Fine = claim.Fine || n.use.Ask.Watts != 0
 		claim.Wide = n.enclave.hasWideMargins()
 		b.claims = append(b.claims, claim)
 	}
+}
+
+// partOf returns what a claim wants between two figures.
+func partOf(claim allocate.Claim, from, upTo power.Watts) allocate.Claim {
+	var part allocate.Demand
+	part.Sum([]allocate.Claim{claim}, from, upTo)
+	return allocate.Claim{Fixed: part.Fixed, Zones: []*allocate.Zone{{Wants: &part.Wants, Top: water.Top}}}
 }
 
 // divide follows gather. It finds the level, and what each line should have.

@@ -8,10 +8,8 @@ None of these has a script. They come from the authors of the fixes, and from in
 |---|---|
 | With "idle quarantines" forced on, mixed seed 100000000129 once passed a restored site's cap by 237 W | It no longer fails, and was not traced. The reserve's check leaves out sites, named limits and holds |
 | Moves with no pause of half a second can hide a fall of the wants from a ramp | Read |
-| `ramp set` is called enforced over quarantined devices | Seen |
 | A device that was stuck above its range counts at that draw while it is overdrawn, but only at its highest setting in the quarantine that follows | Read |
 | A guard that only watches counts without its `Boost` after the switch to format 7, until its next announcement | Read |
-| A site that has not yet switched from format 5, since a root is dead, counts no hall's load and frees a kept loan | Seen on 0.6.0. It now needs a cold upgrade from 0.5.0 |
 | A site that is still at format 6 tells a hall of room without waiting for the sensors | Read |
 | An election in a hall of 0.6.0 while the site lends what that hall pays for; a site's meter that is added or removed while a hall is cut off; credits that move on slow devices | Not tried |
 | Ramp seeds 2200000000429 and 2200000000605 rise by about 1 kW. 2000000010438 and 2000000012825 lose as much, and the first of those passed on 0.6.0 | 2 of 800, and 2 of 4,000 |
@@ -29,8 +27,6 @@ None of these has a script. They come from the authors of the fixes, and from in
 | A caught CPU with a raised floor, or an agent of 0.6.0 under a new guard, may never leave its quarantine | Read |
 | A hall's base, a stale `Told.Counts` or a mistyped `--max` may refuse `node on` for good | Read |
 | `node add` is refused if the leader cannot read its cluster file | Read |
-| Seed 120000030073: an old summary reaches a new leader of the site and undoes a hall's "left", so `hall remove` needs `--force` | Traced |
-| Seed 120000030163: a forced leaving of a restored hall sets its cap under reserves that are guesses | Traced |
 
 ## Bills
 
@@ -52,7 +48,6 @@ None of these has a script. They come from the authors of the fixes, and from in
 | Racks' meters with `sample: 5s` counted 6.4 kW after a leader's death, where 0.6.0 counted 3.5 | One run |
 | 92 of 800 seeds from 140000005000 miss `reuse`. Seed 480000001130 misses it by 393 W with no quarantine, and 460000000398 with a node on trial | Not traced |
 | With `auth: basic`, two calls can be under way at a shared BMC's first refusal, so it may see three wrong passwords in a minute | Read |
-| A hall of 0.5.0 is served with a warning, where other programs of that age are refused. Some code for such halls is left | Read |
 
 ## What no seed covers
 

@@ -220,6 +220,7 @@ func TestEditsOfTheClusterFileClearAListButNotItsVersion(t *testing.T) {
 	t.Setenv("CACHE_DIRECTORY", t.TempDir())
 	c, _ := create(t)
 	list, d := listOf(5, 20, "a:1", "b:1", "x:1"), c.Directory()
+	list.Proof = 7
 	if d.Learn(list, true); d.Save() != nil {
 		t.Fatal("the list is not saved")
 	}
@@ -227,11 +228,13 @@ func TestEditsOfTheClusterFileClearAListButNotItsVersion(t *testing.T) {
 		c.Roots = roots
 		d = c.Directory()
 		d.Guide(lease.Memory{Epoch: 5})
-		if wantRoots(t, d, roots...); d.Version() != (wire.RootsVersion{}) || d.Latest() != list.RootsVersion {
-			t.Errorf("with %q it has version %v, and knows of %v", roots, d.Version(), d.Latest())
+		latest, proof := d.Latest()
+		if wantRoots(t, d, roots...); d.Version() != (wire.RootsVersion{}) || latest != list.RootsVersion || proof != list.Proof {
+			t.Errorf("with %q it has version %v, and knows of %v", roots, d.Version(), latest)
 		}
 	}
-	if d.Follow(4); d.Latest() != (wire.RootsVersion{}) {
+	d.Follow(4)
+	if latest, _ := d.Latest(); latest != (wire.RootsVersion{}) {
 		t.Error("the list of another epoch counts")
 	}
 }

@@ -33,6 +33,16 @@ type learned struct {
 	Copy     uint64         // the epoch that last turned out to be a copy of the cluster, or 0
 
 	Cleared wire.RootsVersion `json:",omitzero"` // of the list that an edit of the cluster file cleared. An edit says where roots are, and undoes no change of them
+
+	ClearedProof uint64 `json:",omitempty"`
+}
+
+// latest returns the later of the two versions, with its proof.
+func (l *learned) latest() (wire.RootsVersion, uint64) {
+	if l.Cleared.After(l.RootsVersion) {
+		return l.Cleared, l.ClearedProof
+	}
+	return l.RootsVersion, l.Proof
 }
 
 // NewDirectory returns a directory that keeps nothing on disk.
@@ -49,7 +59,8 @@ func (c *Config) Directory() *Directory {
 		var known learned
 		if former := (cacheFile{path: c.cachePath("roots", before)}); former.load(&known) {
 			if !isListOf(known.RootList, c.Roots) {
-				known = learned{Cleared: known.Later(known.Cleared)}
+				version, proof := known.latest()
+				known = learned{Cleared: version, ClearedProof: proof}
 			}
 			_ = d.file.save(func() any { return known }) // or the roots will tell it again
 		}
@@ -131,15 +142,15 @@ func (d *Directory) Version() wire.RootsVersion {
 	return d.learned.RootsVersion
 }
 
-// Latest returns the latest version that this process has ever learned, even if it no longer has that list.
+// Latest returns the latest version that this process has ever learned, and its proof, even if it no longer has that list.
 // One that was cleared counts only in the epoch that is followed, since it may have been a rehearsal's.
-func (d *Directory) Latest() wire.RootsVersion {
+func (d *Directory) Latest() (_ wire.RootsVersion, proof uint64) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if l := &d.learned; l.Cleared.Epoch == d.followed {
-		return l.Later(l.Cleared)
+		return l.latest()
 	}
-	return d.learned.RootsVersion
+	return d.learned.RootsVersion, d.learned.Proof
 }
 
 // Learn takes a list, and reports whether it was news. fromRoot says that it came from an address that the directory lists.
@@ -211,10 +222,10 @@ func (d *Directory) Follow(epoch uint64) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.followed = epoch; epoch < d.learned.Epoch {
-		d.learned = learned{RootList: wire.RootList{Addresses: d.learned.Addresses}, Cleared: d.learned.Cleared}
+		d.learned = learned{RootList: wire.RootList{Addresses: d.learned.Addresses}, Cleared: d.learned.Cleared, ClearedProof: d.learned.ClearedProof}
 	}
 	if epoch < d.learned.Cleared.Epoch {
-		d.learned.Cleared = wire.RootsVersion{}
+		d.learned.Cleared, d.learned.ClearedProof = wire.RootsVersion{}, 0
 	}
 }
 

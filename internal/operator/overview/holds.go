@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"wattlease/internal/base/clock"
+	"wattlease/internal/base/hostlist"
 	"wattlease/internal/base/power"
 	"wattlease/internal/operator/warning"
 	"wattlease/internal/root"
@@ -32,6 +33,28 @@ func copySilentHolds(holds root.SilentHolds) silentHolds {
 func (s *Summary) warnOfHolds(w *warning.List) {
 	s.warnOfUnlimited(w)
 	w.About(s.holds.names, warning.SilentNodesHold, "silent, and may not have fallen, so %v above the floors stays reserved. %s", s.holds.watts.Round(), howToFreeHolds+s.holds.hint)
+	for _, short := range s.shortfalls {
+		w.Add(warning.LaterLimitBinds, "limit %s was called enforced, but now leaves only %v above the floors for nodes with holds, which may not follow it. So until it starts, %s "+
+			"share that much. To end this, remove the limit and add it again; it is then enforced only once it is met", short.limit, short.room.Round(), hostlist.Compress(short.enclaves))
+	}
+}
+
+// shortfall is a copy of state.Shortfall.
+type shortfall struct {
+	limit    string
+	room     power.Watts
+	enclaves []string
+}
+
+func copyShortfalls(shortfalls []state.Shortfall) (all []shortfall) {
+	for _, short := range shortfalls {
+		copied := shortfall{limit: short.Limit, room: short.Room}
+		for _, k := range short.Keepers {
+			copied.enclaves = append(copied.enclaves, k.Enclave.Name)
+		}
+		all = append(all, copied)
+	}
+	return all
 }
 
 // CaptureAwaited is like CaptureWaiting, but names only the silent nodes of an enclave whose watts those hold.

@@ -171,7 +171,7 @@ func (s *Summary) warnOfSchedule(w *warning.List) {
 			"until you have checked `wattlease limit list` and `wattlease load list`, and said `wattlease confirm`")
 	}
 	if s.Doubts.Has(state.DoubtDisks) {
-		w.Add(warning.DisksInDoubt, "all roots have rebooted, and either no manager or agent that remembers the cluster has been heard since, or one knows of later roots, so nodes stay at their floors. "+
+		w.Add(warning.DisksInDoubt, "a manager or an agent knows of later roots, or none that remembers the cluster has been heard since all roots rebooted, so nodes stay at their floors. "+
 			"If that lasts, check with `wattlease root list` that these are today's roots, and say `wattlease confirm`")
 	}
 	if !sc.Active() {

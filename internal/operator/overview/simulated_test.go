@@ -53,11 +53,3 @@ func TestASiteNamesTheHallWhoseNodesAreSimulatedByDefault(t *testing.T) {
 		t.Errorf("it says:\n%s", said)
 	}
 }
-
-func TestASiteWarnsThatAnOlderHallsLoadsAreNotCounted(t *testing.T) {
-	var w warning.List
-	warnOfUpgrade(&w, root.View{Enclaves: []root.EnclaveView{{Name: "east", Answering: true, Hall: root.HallView{Outdated: true}}, {Name: "west", Answering: true}}}, nil)
-	if said := textsOf(&w); !strings.Contains(said, "hall east runs an older version") || strings.Contains(said, "west") {
-		t.Errorf("it says:\n%s", said)
-	}
-}

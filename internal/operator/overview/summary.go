@@ -48,6 +48,7 @@ type Summary struct {
 	sightings        sightings
 	simulations      simulations
 	holds            silentHolds
+	shortfalls       []shortfall
 	failedSensors    []string     // the nodes that have one
 	lastSecond       draws.Second // see Reconcile
 	agents
@@ -142,7 +143,7 @@ func CaptureSummary(now clock.Time, r *root.Root, earlier *Summary) *Summary {
 	holds := r.SilentHolds(now)
 	summary.clash = r.State().OverruledMinimum()
 	summary.shortage = captureShortage(now, r, summary.view.Level, holds, summary.withheldBySite())
-	summary.holds = copySilentHolds(holds)
+	summary.holds, summary.shortfalls = copySilentHolds(holds), copyShortfalls(r.Shortfalls())
 	for _, p := range listedPending(s) {
 		captured := pending{Pending: p, waiting: awaited(s, p.Revision, holds.Nodes)}
 		for _, l := range s.WaitingLimits(p) {
@@ -216,6 +217,9 @@ func CaptureWaiting(s *state.State, revision uint64) (nodes []string) {
 				nodes = append(nodes, n.Name)
 			}
 		}
+	}
+	if s.Pending[i].Kind == state.SetRamp {
+		nodes = append(nodes, captureTrials(s, s.Strays()).names...)
 	}
 	return append(nodes, overdrawnUnder(s, nil)...)
 }

@@ -12,7 +12,7 @@ import (
 	"wattlease/internal/root/state"
 )
 
-// warnOfUpgrade names the roots that keep the cluster in an older format, and the managers and halls that lack the newest rules.
+// warnOfUpgrade names the roots that keep the cluster in an older format, and the managers that lack the newest rules.
 func warnOfUpgrade(w *warning.List, view root.View, roots []api.Root) {
 	var older, absent []string
 	for _, r := range roots {
@@ -28,11 +28,6 @@ func warnOfUpgrade(w *warning.List, view root.View, roots []api.Root) {
 	for _, m := range slices.SortedFunc(slices.Values(view.Managers), byID) {
 		if m.Up && m.Outdated {
 			older = append(older, fmt.Sprint("manager ", m.Manager))
-		}
-	}
-	for _, e := range view.Enclaves {
-		if e.Answering && e.Hall.Outdated {
-			w.Add(warning.UpgradeUnfinished, "hall %s runs an older version, so the site does not count that hall's own loads: upgrade its roots, and until then keep a copy of each such load here", e.Name)
 		}
 	}
 	var steps []string

@@ -50,7 +50,7 @@ var (
 		"After a recovery, the limits and loads wait for `confirm`",
 		CapUnnamed, TokensInDoubt, CircuitsInDoubt)
 	DisksInDoubt = declare("disks_in_doubt", page,
-		"All roots have rebooted, and take no manager until a manager or an agent shows its cache, or you say `confirm`",
+		"The roots may have been rolled back, and take no manager until the caches of managers and agents agree with them, or you say `confirm`",
 		CapUnnamed, TokensInDoubt, CircuitsInDoubt, LimitsInDoubt)
 	HoldOff = declare("hold_off", page,
 		"After a recovery, nodes stay at their floors until no new agent has been heard for about 12 s",
@@ -153,6 +153,8 @@ var (
 	RootsDistant = declare("roots_distant", ticket,
 		"Most managers wait 100 ms or more for the leader, so watts move late",
 		ManagerSlow)
+	LaterLimitBinds = declare("later_limit_binds", ticket,
+		"A load or a hall's hold has taken room that a later limit was promised, so the enclaves or halls with holds are cut already")
 	UpgradeUnfinished = declare("upgrade_unfinished", ticket,
 		"A root, a manager or a hall has yet to be upgraded")
 	SchedulerQuiet = declare("scheduler_quiet", ticket,

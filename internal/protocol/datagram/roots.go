@@ -40,7 +40,7 @@ type Directory interface {
 	Addresses() []string       // at most twice wire.MaxRoots, of which any may be empty
 	Lists(address string) bool // whether a root has served there
 	Version() wire.RootsVersion
-	Latest() wire.RootsVersion // it is after Version if a later list was cleared
+	Latest() (_ wire.RootsVersion, proof uint64) // it is after Version if a later list was cleared
 	Learn(list wire.RootList, fromRoot bool) (isNews bool)
 	Admits(f lease.Fence, wall uint64) bool // whether that epoch may lead; wall is as in Fence.Misdated
 	Save() error
@@ -136,7 +136,7 @@ func (l learner) admits(m wire.Message) bool {
 // lacksAChange reports whether a manager's roots lack a change of the roots that this agent knows of. They have then
 // been rolled back, and may lease an old cap. A manager that has only yet to hear of the change calls again.
 func (l learner) lacksAChange(callers wire.RootsVersion) bool {
-	own := l.directory.Latest()
+	own, _ := l.directory.Latest()
 	return own.Epoch == callers.Epoch && own.After(callers)
 }
 
@@ -288,9 +288,9 @@ func (n rootName) await(ctx context.Context, gap time.Duration) bool {
 func (l *Loop) useRoots(to netip.AddrPort, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Hello:
-		m.Roots, m.Cleared = l.rootsQuery(to)
+		m.Roots, m.Cleared, _ = l.rootsQuery(to)
 	case *wire.Announce:
-		m.Roots, m.Cleared = l.rootsQuery(to)
+		m.Roots, m.Cleared, m.Proof = l.rootsQuery(to)
 	}
 	for _, name := range l.rootNames {
 		select {
@@ -300,15 +300,16 @@ func (l *Loop) useRoots(to netip.AddrPort, m wire.Message) {
 	}
 }
 
-func (l *Loop) rootsQuery(to netip.AddrPort) (query wire.RootsQuery, cleared wire.RootsVersion) {
+func (l *Loop) rootsQuery(to netip.AddrPort) (query wire.RootsQuery, cleared wire.RootsVersion, proof uint64) {
 	if l.config.Directory == nil || !to.IsValid() || !slices.Contains(l.roots, to) {
-		return query, cleared
+		return query, cleared, 0
 	}
 	query = wire.RootsQuery{Asks: true, Unlisted: !l.isListed(to), Has: l.config.Directory.Version()}
-	if latest := l.config.Directory.Latest(); latest.After(query.Has) {
+	latest, proof := l.config.Directory.Latest()
+	if latest.After(query.Has) {
 		cleared = latest
 	}
-	return query, cleared
+	return query, cleared, proof
 }
 
 // nameRoots has a call say which roots its manager knows.

@@ -94,8 +94,10 @@ type trustingDirectory struct{ list wire.RootList }
 
 func (d *trustingDirectory) Addresses() []string        { return d.list.Addresses[:] }
 func (d *trustingDirectory) Version() wire.RootsVersion { return d.list.RootsVersion }
-func (d *trustingDirectory) Latest() wire.RootsVersion  { return d.list.RootsVersion }
-func (d *trustingDirectory) Save() error                { return nil }
+func (d *trustingDirectory) Latest() (wire.RootsVersion, uint64) {
+	return d.list.RootsVersion, d.list.Proof
+}
+func (d *trustingDirectory) Save() error { return nil }
 
 func (*trustingDirectory) Lists(string) bool { return true }
 
@@ -119,8 +121,8 @@ func TestALearnedListIsLookedUpAndOnlyItsRootsAreAskedForTheNext(t *testing.T) {
 	}
 	done := make(chan struct{})
 	_ = e.Post(t.Context(), func() {
-		ofGone, _ := e.rootsQuery(gone)
-		if ofAdded, _ := e.rootsQuery(added); ofGone.Asks || ofAdded != (wire.RootsQuery{Asks: true, Has: list.RootsVersion}) {
+		ofGone, _, _ := e.rootsQuery(gone)
+		if ofAdded, _, _ := e.rootsQuery(added); ofGone.Asks || ofAdded != (wire.RootsQuery{Asks: true, Has: list.RootsVersion}) {
 			t.Error("the wrong roots are asked")
 		}
 		close(done)

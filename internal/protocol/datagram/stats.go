@@ -93,6 +93,7 @@ func (l *Loop) refuse(peer netip.AddrPort, cause error) {
 }
 
 // admits refuses a peer that is too old. An announcement passes all the same, since the machine draws a floor; the roots give it no lease.
+// So does a hall's ping, which alone shows the site whose summaries to refuse.
 func (l *Loop) admits(peer netip.AddrPort, m wire.Message) bool {
 	if !wire.IsTooOld(m) {
 		l.counters.accept(peer, m)
@@ -101,7 +102,7 @@ func (l *Loop) admits(peer netip.AddrPort, m wire.Message) bool {
 	cause, kind := seal.TooOld(m), m.Route().Kind
 	l.counters.noteMismatch(Mismatch{VersionError: cause, Peer: peer, heard: time.Now(), shownBy: kind})
 	l.drop("other version", peer, cause)
-	return kind == wire.KindAnnounce
+	return kind == wire.KindAnnounce || kind == wire.KindHallPing
 }
 
 // drop counts a lost datagram. It also logs one now and then, since a wrong key

@@ -5,8 +5,12 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"crypto/subtle"
+	"encoding/binary"
+	"fmt"
 	"log/slog"
 	"strconv"
+
+	"wattlease/internal/protocol/wire"
 )
 
 // Key is the cluster's secret, or one party's key derived from it.
@@ -28,6 +32,12 @@ func (k Key) NodeKey(name string, serial uint64) Key {
 		return k.derive("node " + name)
 	}
 	return k.derive("key " + strconv.FormatUint(serial, 10) + " of node " + name)
+}
+
+// ProveRoots returns a wire.RootList's Proof.
+func (k Key) ProveRoots(v wire.RootsVersion) uint64 {
+	sum := k.derive(fmt.Sprintf("list of roots %d %d", v.Epoch, v.Index))
+	return binary.BigEndian.Uint64(sum[:])
 }
 
 func (k Key) manager(id uint32) Key {

@@ -38,6 +38,7 @@ type Announce struct {
 
 	Roots   RootsQuery
 	Cleared RootsVersion // of a later list than Roots.Has, which an edit of its cluster file has cleared; otherwise zero
+	Proof   uint64       // as in the later of those two lists
 
 	Followed uint64 // the epoch in its lease.Memory, or 0
 
@@ -74,6 +75,7 @@ func (m *Announce) fields(c *codec) {
 	c.flags(&m.Hardware.Untold, &m.Hardware.Ungated, &m.Unrecorded)
 	c.watts(&m.Hardware.Boost)
 	c.rootsVersion(&m.Cleared)
+	number(c, &m.Proof)
 }
 
 // Probe asks a node that is said to be off, or seems to have moved, for an Announce. It also answers a doubt about an epoch.

@@ -223,7 +223,7 @@ type HallPing struct {
 
 	LastWord HallTerms // those with which the cluster has left, for a site that a recovery has made forget; else zero
 
-	AsksCeiling bool // it can read a CeilingForHall, as a hall of 0.5.0 cannot
+	AsksCeiling bool // it leads, and wants a CeilingForHall
 
 	Loads    Loads
 	Revision uint64 // the hall's, so that a late ping undoes no newer reading
@@ -237,6 +237,8 @@ type HallPing struct {
 	KeepsCredit bool        // its log does, as that of 0.6.0 does not
 	Credit      Credit      // that it goes by
 	Unpaid      power.Watts // the part of its loads for which its base and its loan have no room now
+
+	age age
 }
 
 // Loads sums up a hall's own other loads.
@@ -275,6 +277,7 @@ func (m *HallPing) fields(c *codec) {
 	}
 	c.flags(&m.Joining, &m.AsksCeiling)
 	framed(c, &m.LastWord)
+	m.age.note(c)
 	framed(c, &m.Loads)
 	number(c, &m.Revision)
 	number(c, &m.Simulated)

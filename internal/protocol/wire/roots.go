@@ -43,6 +43,9 @@ type RootList struct {
 	Addresses [MaxRoots]string // each root's host:port, by its number; empty where there is none
 
 	Invited uint8 `cbor:"-" json:",omitempty"` // a bit for each place whose root has been added, and has yet to catch up; halls are not told
+
+	// Proof is made from the version with the roots' own key. A node that shows it cannot have made the version up. Halls are not told, and 0.6.0 has none.
+	Proof uint64 `cbor:"-" json:",omitempty"`
 }
 
 // Serving returns the addresses without those of invited roots, whose machines may still run anything.
@@ -68,6 +71,7 @@ func (l *RootList) fields(c *codec) {
 		c.text(&l.Addresses[i], MaxAddress)
 	}
 	number(c, &l.Invited)
+	number(c, &l.Proof)
 }
 
 // RootsQuery asks a root for its list, if that is later. A process asks only the addresses that it knows,

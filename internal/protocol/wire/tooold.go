@@ -23,6 +23,8 @@ func IsTooOld(m Message) bool {
 		return m.age.tooOld
 	case *HallSummary:
 		return m.age.tooOld
+	case *HallPing: // a HallSummary gained no field
+		return m.age.tooOld
 	case *HallOffer:
 		return m.age.tooOld
 	}

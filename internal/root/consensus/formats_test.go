@@ -110,8 +110,8 @@ func TestAHelloThatNamesNoFormatHasFormat3(t *testing.T) {
 		if !strings.Contains(m.String(), "hello") {
 			return healthy(m)
 		}
-		encoded, _ := m.AppendBinary(nil)                                   // Send has checked it
-		if err := m.UnmarshalBinary(encoded[:len(encoded)-9]); err != nil { // without the fields from Format on
+		encoded, _ := m.AppendBinary(nil)                                      // Send has checked it
+		if err := m.UnmarshalBinary(encoded[:len(encoded)-9-32]); err != nil { // without the fields from Format on
 			t.Fatal(err)
 		}
 		u.after(ms, func() { u.deliver(m) })

@@ -25,8 +25,16 @@ const (
 
 // Stand implements Log.
 func (r *Replica) Stand(s Standing) {
-	r.helloDue = r.helloDue || r.standing.Favour == 0 && s.Favour > 0 || s.Newcomer != r.standing.Newcomer
+	r.helloDue = r.helloDue || r.standing.Favour == 0 && s.Favour > 0 || s.Newcomer != r.standing.Newcomer || s.Caches != r.standing.Caches
 	r.standing = s
+}
+
+// CachesElsewhere implements Log.
+func (r *Replica) CachesElsewhere() (all [MaxReplicas]Caches) {
+	for i, p := range r.peers {
+		all[i] = p.report.Caches
+	}
+	return all
 }
 
 // NewcomerElsewhere implements Log.

@@ -51,6 +51,9 @@ type Log interface {
 	// NewcomerElsewhere reports whether a follower's Standing has Newcomer set.
 	NewcomerElsewhere() bool
 
+	// CachesElsewhere returns the Caches of the other replicas' Standings.
+	CachesElsewhere() [MaxReplicas]Caches
+
 	// CommonFormat returns the lowest Config.Format of all replicas. It is zero unless all of them are running, or were given up.
 	CommonFormat() uint8
 }
@@ -62,4 +65,9 @@ type Standing struct {
 	Deaf     bool // it has tried, and hears no client of that kind
 	Linked   bool // it reaches the level above
 	Unlinked bool // it needs that level, and has long not reached it
+
+	Caches Caches
 }
+
+// Caches has the versions of the latest lists of replicas that clients have shown to one replica. A removed one may lead, and no client that knows of that writes to it.
+type Caches struct{ Claimed, Proven struct{ Epoch, Index uint64 } }

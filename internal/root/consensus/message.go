@@ -75,6 +75,8 @@ type hello struct {
 	DiskLow   bool  // see Member.DiskLow
 
 	Rebooted bool // see recovery.rebooted
+
+	Caches Caches // see Standing
 }
 
 // Position is a place in a log.
@@ -184,7 +186,7 @@ func (m Message) appendHello(b []byte) ([]byte, error) {
 
 func (m *Message) decodeHello(b []byte) error {
 	m.hello = new(hello)
-	laterFields := []byte{unnamedFormat, 0, 0, 0, 0, 0, 0, 0, 0} // as an older program means them
+	laterFields := append([]byte{unnamedFormat, 0, 0, 0, 0, 0, 0, 0, 0}, make([]byte, binary.Size(Caches{}))...) // as an older program means them
 	decode := func(fields []byte) error {
 		lacking := min(max(binary.Size(m.hello)-len(fields), 0), len(laterFields))
 		_, err := binary.Decode(slices.Concat(fields, laterFields[len(laterFields)-lacking:]), binary.BigEndian, m.hello)

@@ -166,7 +166,7 @@ func (r *Replica) report() hello {
 		Runs: r.runs(), Term: r.term, Soundness: r.reportedSoundness(), Committed: r.Committed(),
 		Phase: r.phase(), Stalled: r.stalled(), DiskLow: r.diskLow, Yielded: r.ticks < r.yieldedUntil,
 		Votes: r.suffrage != noVote, SavingTerm: r.saved.term < r.term, Format: r.config.Format, LogFormat: r.format, Holds: r.holds,
-		Rebooted: r.rebooted,
+		Rebooted: r.rebooted, Caches: r.standing.Caches,
 	}
 	for _, p := range r.peers {
 		if p.quiet >= missingTicks {

@@ -47,6 +47,7 @@ type Books struct {
 	spare    power.Watts // the state's Spare
 	paid     power.Watts // its PaidFromLoan
 	reserves reserves
+	promises promises
 	owesBase bool // the hall has told its site that it knows its first base, and has yet to take that
 
 	seq       uint64 // of the newest offer to any enclave
@@ -212,12 +213,13 @@ func (b *Books) Restrain(watts power.Watts) {
 // Raise lifts offers towards their targets, as far as there is room.
 func (b *Books) Raise() {
 	lease.Assert(b.followsCircuits(), "raises are made under the committed circuits")
-	if b.FollowReserves(); b.loan != nil {
+	b.FollowReserves()
+	if b.keepPromises(); b.loan != nil {
 		b.loan.fit()
 	}
 	for _, e := range b.enclaves {
 		for _, n := range e.lines {
-			b.raises.Add(n.account, n.target)
+			b.raises.Add(n.account, n.mayRiseTo())
 		}
 	}
 	if len(b.raises) == 0 {

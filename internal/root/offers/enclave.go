@@ -31,6 +31,7 @@ type Enclave struct {
 	spansAt uint64                         // in that version of its roster
 
 	converted power.Watts // as in state.Hall, as far as its line has followed that
+	echo      uint64      // see Echo
 }
 
 // tenure is what has passed between the leader and the enclave's manager under its present fence.

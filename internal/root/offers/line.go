@@ -26,6 +26,7 @@ type Line struct {
 	sent     wire.PartOffer // in the last offer
 	reported bool           // a summary has said what it holds
 	reserve  lineReserve
+	bound    lineBound
 	stuck    power.Watts // what the last one says that its manager cannot cut
 }
 
@@ -44,7 +45,8 @@ func (n *Line) Target() power.Watts { return n.target }
 // Aim sets the line's target, unless its circuit is still being measured. A cut is made at once, and a raise as room appears.
 func (n *Line) Aim(target power.Watts) {
 	if !n.beingMeasured() {
-		n.target = min(max(target, 0), power.Max)
+		most, _ := n.Bound()
+		n.target = min(max(target, 0), most, power.Max)
 		n.account.Lower(n.target)
 	}
 }

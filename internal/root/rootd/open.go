@@ -46,6 +46,7 @@ func (s *Server) connect(addr netip.AddrPort) error {
 	if err != nil {
 		return err
 	}
+	s.directory.prove = secret.ProveRoots
 	ca, err := c.Cluster.CA()
 	if err != nil {
 		return err
@@ -148,7 +149,7 @@ func (s *Server) load() (err error) {
 		Genesis: s.genesis, Applied: applied, BookFault: bookFault, Draws: s.draws.Hear, Date: date, KeptClock: s.jobs.LastClock(), Time: s.replica.Time,
 		Site: s.reachSite, Roots: func() wire.RootSums { return cluster.Sums(s.Roots()) }, Admin: c.trustedAdmin(), Stopwatch: s.config.Clock, Helper: helper{s}, Desk: s.desk,
 		AnyDiskLow: s.anyDiskLow, AfterReboot: func() bool { return s.replica.AfterReboot() && !c.Disposable },
-		RootsVersion: func() wire.RootsVersion { return s.Roots().RootsVersion }, Knock: s.knock,
+		RootsVersion: func() wire.RootsVersion { return s.Roots().RootsVersion }, ProveRoots: s.directory.prove, Knock: s.knock,
 	}, s.replica, outbox{s})
 	return s.replica.Start(s.root)
 }

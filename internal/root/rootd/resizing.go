@@ -40,6 +40,7 @@ type directory struct {
 	epoch     atomic.Uint64 // the state's
 	recovered atomic.Bool   // that epoch began with a recovery
 	list      atomic.Pointer[wire.RootList]
+	prove     func(wire.RootsVersion) uint64
 
 	telling atomic.Bool // the agents are being asked to fetch it
 }
@@ -90,6 +91,7 @@ func (s *Server) followMembers(status consensus.Status) {
 			list.Invited |= 1 << i
 		}
 	}
+	list.Proof = s.directory.prove(list.RootsVersion)
 	s.directory.list.Store(new(list))
 }
 
@@ -112,7 +114,7 @@ func (s *Server) answerRootsQuery(from netip.AddrPort, m wire.Message) {
 	case *wire.HallSummary:
 		if m.Summary.Renewal.Number%summariesPerList == 0 {
 			list := *s.Roots()
-			list.Invited = 0
+			list.Invited, list.Proof = 0, 0
 			s.send(from, &wire.RootsForHall{HallID: m.HallID, List: list})
 		}
 	case *wire.Announce:
@@ -152,7 +154,7 @@ func (s *Server) tellOfNewRoots() {
 	var told wire.RootList // the list that the agents are taken to have
 	for s.pause(holdGap) {
 		status, list := s.Replicas(), *s.Roots()
-		list.RootsVersion = wire.RootsVersion{} // most of its changes are no news to them
+		list.RootsVersion, list.Proof = wire.RootsVersion{}, 0 // most of its changes are no news to them
 		newcomer := slices.ContainsFunc(status.Replicas, func(m consensus.Member) bool { return m.Role < consensus.Voter })
 		switch {
 		case status.Phase() != consensus.Trusted:

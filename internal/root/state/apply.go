@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"reflect"
 
+	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/billing"
 	"wattlease/internal/root/bookkeeping"
 	"wattlease/internal/root/feedlog"
@@ -17,9 +18,10 @@ type Command struct {
 	Request *Request `cbor:",omitempty"`
 	Update  *Update  `cbor:",omitempty"`
 
-	Proofs       []LimitProof  `cbor:",omitzero" format:"5"` // in place of a pointer
-	LostReadings *feedlog.Copy `cbor:",omitempty" format:"7"`
-	Disks        DiskVerdict   `cbor:",omitzero" format:"7"` // likewise
+	Proofs       []LimitProof      `cbor:",omitzero" format:"5"` // in place of a pointer
+	LostReadings *feedlog.Copy     `cbor:",omitempty" format:"7"`
+	Disks        DiskVerdict       `cbor:",omitzero" format:"7"` // likewise
+	LaterRoots   wire.RootsVersion `cbor:",omitzero" format:"7"` // with Disks: the latest list of roots that a cache has proved
 
 	Bills *billing.Entry `cbor:",omitempty" format:"4"`
 	Clock billing.Clock  `cbor:",omitzero" format:"4"` // zero if the leader had not heard the time
@@ -91,6 +93,7 @@ func (s *State) ApplyOutliving(fault bookkeeping.Fault, index uint64, c Command)
 		s.FeedLog.PutBack(*c.LostReadings)
 	case c.Disks != 0:
 		s.judgeDisks(c.Disks)
+		s.noteLaterRoots(c.LaterRoots)
 	}
 	s.followLosses(c.Request != nil)
 	s.resumeRaises()

@@ -62,6 +62,7 @@ func (s *State) limitCircuits() (changed []*Circuit) {
 
 // checkLimitsStay refuses a change of circuits that would silently end a named limit, or give one floors that it does not fit.
 func (s *State) checkLimitsStay(w *rewiring) *Refusal {
+	ahead := s.prospects()
 	for _, l := range s.Schedule.Limits {
 		if !w.removed[s.Circuit(l.Circuit)] || l.Ended(s.Schedule.Window) {
 			continue
@@ -72,7 +73,7 @@ func (s *State) checkLimitsStay(w *rewiring) *Refusal {
 		case l.Watts < s.LowestLimit(successor):
 			return circuitUnderFloors(l.Circuit, l.Name, l.Watts, s.LowestLimit(successor))
 		default:
-			if refusal := s.checkLaterLimitIn(w, successor, &l); refusal != nil {
+			if refusal := s.checkLaterLimitIn(w, successor, &l, ahead); refusal != nil {
 				return refusal
 			}
 		}

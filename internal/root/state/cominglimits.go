@@ -9,34 +9,73 @@ import (
 
 // A limit is applied so far ahead that all earlier leases run out before it starts. So a later limit is enforced as soon as it is saved.
 // But a node with a hold may outlast its lease, and a distrusted device may ignore it. If such nodes can break the limit, its
-// change waits until it has been applied and met.
+// change waits until it has been applied and met. If they cannot, promises.go keeps it so.
+
+// prospects has the figures that later limits are judged by. One takes a step for each node, so all limits share them. The state must not change meanwhile.
+type prospects struct {
+	s     *State
+	holds map[*Circuit]power.Watts // under nil, the machine's
+	rooms map[*Circuit]Room
+}
+
+func (s *State) prospects() *prospects { return &prospects{s: s, rooms: map[*Circuit]Room{}} }
+
+// room is RoomUnder at the worst.
+func (p *prospects) room(circuit *Circuit) Room {
+	if _, known := p.rooms[circuit]; !known {
+		p.rooms[circuit] = p.s.RoomUnder(circuit, Worst)
+	}
+	return p.rooms[circuit]
+}
 
 // mayBeBroken reports whether what no cut can take from under a limit, and all that its nodes with holds can have, come to more than it allows.
-func (s *State) mayBeBroken(l *NamedLimit) bool {
-	circuit := s.Circuit(l.Circuit)
-	loads := s.RoomUnder(circuit, Worst).Loads
+func (p *prospects) mayBeBroken(l *NamedLimit) bool {
+	circuit := p.s.Circuit(l.Circuit)
+	kept := p.keptAboveFloors(circuit)
+	return kept > 0 && kept > p.roomAhead(circuit, l.Watts)
+}
+
+// roomAhead returns what a later limit on a circuit, or on the machine if that is nil, leaves beside the floors and the loads' fallbacks.
+func (p *prospects) roomAhead(circuit *Circuit, limit power.Watts) power.Watts {
+	s, loads := p.s, p.room(circuit).Loads
 	if s.Format() < Format7 {
 		if loads = 0; circuit == nil {
 			loads = s.Schedule.Loaded
 		}
 	}
-	kept := s.keptAboveFloors(circuit)
-	return kept > 0 && s.Needed(circuit)+kept+loads > l.Watts
+	return Room{Limit: limit, Loads: loads}.Beside(s.Needed(circuit))
+}
+
+func (s *State) distrustedAboveFloors(circuit *Circuit) power.Watts {
+	b := s.budgetOf(circuit)
+	return s.mayDraw(b).OnceRaised - b.needed
 }
 
 // keptAboveFloors returns what the distrusted devices and the nodes with holds can have above their floors, in a circuit, or anywhere if that is nil.
-func (s *State) keptAboveFloors(circuit *Circuit) (kept power.Watts) {
-	add := func(n *Node) {
-		if n.mayKeep() && (circuit == nil || n.Circuit.within(circuit.Name)) {
-			kept += s.keptBy(n)
-		}
+func (p *prospects) keptAboveFloors(circuit *Circuit) power.Watts {
+	if p.holds == nil {
+		p.holds = p.s.keptByHolds()
 	}
-	if b := s.budgetOf(circuit); s.Format() >= Format6 {
-		kept = s.mayDraw(b).OnceRaised - b.needed
+	if p.s.Format() < Format6 {
+		return p.holds[circuit]
+	}
+	return p.holds[circuit] + p.s.distrustedAboveFloors(circuit)
+}
+
+func (s *State) keptByHolds() map[*Circuit]power.Watts {
+	kept, all := map[*Circuit]power.Watts{}, power.Watts(0)
+	add := func(n *Node) {
+		if n.mayKeep() {
+			own := s.keptBy(n)
+			all += own
+			for c := range n.Circuit.Outward() {
+				kept[c] += own
+			}
+		}
 	}
 	for _, e := range s.Enclaves {
 		if e.Hall != nil && e.LongestHold() != 0 {
-			kept += e.Overstays()[wire.Whole].Held
+			all += e.Overstays()[wire.Whole].Held
 		}
 		for _, n := range e.Members {
 			add(n)
@@ -45,6 +84,7 @@ func (s *State) keptAboveFloors(circuit *Circuit) (kept power.Watts) {
 	for _, n := range s.off { // in any order
 		add(n)
 	}
+	kept[nil] = all
 	return kept
 }
 
@@ -92,18 +132,6 @@ func (s *State) isAwaited(l *NamedLimit) bool {
 	return slices.ContainsFunc(s.Pending, func(p Pending) bool { return p.Coming && p.Limit == l.Name })
 }
 
-// isPromised reports whether a later limit was called enforced because it has room for all holds.
-// One that recurs may instead have been met at its first start, and then counts as promised while it has that room.
-func (s *State) isPromised(l *NamedLimit) bool {
-	if slices.ContainsFunc(s.Pending, func(p Pending) bool { return p.Coming && p.Limit == l.Name && p.ForLoad }) {
-		return true
-	}
-	if first, _ := l.Next(l.From); first.From > s.Schedule.Window.From && !s.isAwaited(l) {
-		return true
-	}
-	return !s.mayBeBroken(l)
-}
-
 func (s *State) budgetOf(c *Circuit) budget {
 	if c == nil {
 		return s.capBudget()
@@ -114,7 +142,7 @@ func (s *State) budgetOf(c *Circuit) budget {
 // checkLaterLimits refuses a rise that would take what a later limit needs for the nodes that may not follow it. Those
 // that are distrusted always have that room. Holds have it if the limit is called enforced on the strength of that.
 func (s *State) checkLaterLimits(total rise, inCircuits map[*Circuit]rise) *Refusal {
-	sc := &s.Schedule
+	sc, ahead := &s.Schedule, s.prospects()
 	for i := range sc.Limits {
 		l := &sc.Limits[i]
 		c, r := s.Circuit(l.Circuit), total
@@ -124,7 +152,7 @@ func (s *State) checkLaterLimits(total rise, inCircuits map[*Circuit]rise) *Refu
 		if r.more.needed <= 0 && r.byHolds <= 0 || !s.isToCome(l) {
 			continue
 		}
-		after, room := s.budgetOf(c), s.RoomUnder(c, Worst).Under(l.Watts)
+		after, room := s.budgetOf(c), ahead.room(c).Under(l.Watts)
 		after.add(r.more)
 		floors, kept := after.needed-max(r.freed, 0), power.Watts(0)
 		if r.more.needed > 0 {
@@ -132,8 +160,8 @@ func (s *State) checkLaterLimits(total rise, inCircuits map[*Circuit]rise) *Refu
 				kept += after.aside
 			}
 		}
-		if more := r.byHolds + r.more.aside + r.more.untested; r.more.needed+more > 0 && s.isPromised(l) {
-			kept = max(kept, s.keptAboveFloors(c)+more)
+		if more := r.byHolds + r.more.aside + r.more.untested; r.more.needed+more > 0 && ahead.isPromised(l) {
+			kept = max(kept, ahead.keptAboveFloors(c)+more)
 		}
 		if room.Beside(floors) >= 0 && room.Beside(floors+kept) < 0 {
 			return room.refuseKept(l, floors, kept)
@@ -143,8 +171,8 @@ func (s *State) checkLaterLimits(total rise, inCircuits map[*Circuit]rise) *Refu
 }
 
 // checkLaterLimitIn refuses to give a promised limit the nodes of a new circuit, if those may keep more than it allows.
-func (s *State) checkLaterLimitIn(w *rewiring, successor *Circuit, l *NamedLimit) *Refusal {
-	if !s.isToCome(l) || !s.isPromised(l) {
+func (s *State) checkLaterLimitIn(w *rewiring, successor *Circuit, l *NamedLimit, ahead *prospects) *Refusal {
+	if !s.isToCome(l) || !ahead.isPromised(l) {
 		return nil
 	}
 	floors, kept := s.LowestLimit(successor), successor.floors.aside+successor.floors.untested
@@ -159,7 +187,7 @@ func (s *State) checkLaterLimitIn(w *rewiring, successor *Circuit, l *NamedLimit
 		}
 	}
 	old, room := s.Circuit(l.Circuit), s.RoomUnder(successor, Worst).Under(l.Watts)
-	if kept > 0 && room.Beside(floors+kept) < 0 && floors+kept > s.Needed(old)+s.keptAboveFloors(old) {
+	if kept > 0 && room.Beside(floors+kept) < 0 && floors+kept > s.Needed(old)+ahead.keptAboveFloors(old) {
 		return room.refuseKept(l, floors, kept)
 	}
 	return nil
@@ -168,32 +196,6 @@ func (s *State) checkLaterLimitIn(w *rewiring, successor *Circuit, l *NamedLimit
 func (r Room) refuseKept(l *NamedLimit, floors, kept power.Watts) *Refusal {
 	return refuse(UnderFloors, "limit %s, of %v, would not fit floors of %v beside the %v that quarantined devices and nodes with holds may keep above theirs; "+
 		"wait until it has ended, or raise it to %v", l.Name, l.Watts, floors, kept, floors+kept+r.Loads)
-}
-
-// awaitLaterLimits follows a load, which is never refused. If that has taken the room which a later limit had for
-// holds, it waits as the limit would have done after it. before is the schedule without the change.
-func (s *State) awaitLaterLimits(before *Schedule) {
-	for i := range s.Schedule.Limits {
-		l := &s.Schedule.Limits[i]
-		if !s.isToCome(l) {
-			continue
-		}
-		rose := s.Schedule.worstLoadsOn(l.Circuit) - before.worstLoadsOn(l.Circuit)
-		eased := *l
-		if eased.Watts += rose; rose > 0 && !s.isAwaited(l) && s.mayBeBroken(l) && !s.mayBeBroken(&eased) {
-			p := s.waitForLimit(*l)
-			p.ForLoad = true
-			s.Pending = append(s.Pending, p)
-		}
-	}
-}
-
-// worstLoadsOn returns what the loads take of a circuit's limits, or of the machine's if circuit is empty, at their fallbacks.
-func (sc *Schedule) worstLoadsOn(circuit string) power.Watts {
-	if circuit == "" {
-		return max(sc.Loaded, sc.allTake(Worst))
-	}
-	return sc.CircuitRoom(circuit, power.Max, Worst).Loads
 }
 
 // startComingWaits gives the ordinary wait to each such change whose limit is now applied in full.

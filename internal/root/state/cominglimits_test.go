@@ -1,6 +1,7 @@
 package state
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -114,7 +115,7 @@ func TestNoImportPutsHoldsUnderALaterLimitThatIsEnforced(t *testing.T) {
 	a.ask(rewire("n[002-003]"), "")
 }
 
-func TestALoadThatTakesTheRoomOfALaterLimitWaitsUntilThatIsMet(t *testing.T) {
+func TestALoadThatTakesTheRoomOfALaterLimitWaitsUntilTheLeasesLeaveThat(t *testing.T) {
 	a := withKeptWatts(t)
 	a.ask(Request{Kind: SetCap, Watts: a.LowestCap() + 500}, "")
 	a.wantOutcome(a.ask(limitFor("dr", a.LowestCap()+250, 100, 200), ""), enforced)
@@ -148,4 +149,68 @@ func TestALoadThatWaitsFreesNoRoomOfALaterLimit(t *testing.T) {
 	a.wantOutcome(a.ask(Request{Kind: SetLoad, Name: "cooling", Watts: 51, Now: secondsIn(1)}, ""), underWay)
 	a = a.restored()
 	a.wantRefusal(Request{Kind: SetHardware, Nodes: "n002", Hold: datasheet.HoldSpec{WhenCutOff: "keep"}}, UnderFloors, "limit dr")
+}
+
+func TestALaterLimitKeepsItsRoomUntilItsStart(t *testing.T) {
+	a := withKeptWatts(t)
+	a.ask(Request{Kind: SetCap, Watts: a.LowestCap() + 500}, "")
+	wantRoom := func(room power.Watts) {
+		t.Helper()
+		a = a.restored()
+		if all := a.Shortfalls(power.Max); room == 0 && len(all) > 0 || room > 0 && (len(all) != 1 || all[0].Room != room) {
+			t.Fatalf("the shortfalls are %+v, and the room should be %v", all, room)
+		}
+	}
+	change := func(headroom power.Watts, until int64) {
+		r := limitFor("dr", a.LowestCap()+headroom, 100, until)
+		r.Kind = ChangeLimit
+		a.ask(r, "")
+	}
+	floors := a.LowestCap()
+	a.ask(limitFor("dr", floors+250, 100, 200), "")
+	wantRoom(0)
+	load := a.ask(Request{Kind: SetLoad, Name: "cooling", Watts: 100, Now: secondsIn(1)}, "")
+	wantRoom(150)
+	a.wantOutcome(load, underWay)
+	a.tell(Update{Leases: []Lease{{Enclave: "e001", Offer: 150, Held: 150}}})
+	a.wantOutcome(load, enforced)
+	change(150, 300) // longer, and as high as it was
+	wantRoom(150)
+	change(140, 300) // this change waits, but the first stays enforced
+	wantRoom(150)
+	change(160, 300)
+	wantRoom(0)
+}
+
+func TestADailyLimitIsPromisedOnlyTheRoomThatItHasWhenAPeriodEnds(t *testing.T) {
+	a := withKeptWatts(t)
+	daily := &Times{From: calendar.First, Daily: &calendar.Hours{Start: 600, End: 660}, Zone: "UTC", Offsets: calendar.OffsetsOf(time.UTC)}
+	a.ask(Request{Kind: SetCap, Watts: a.LowestCap() + 500}, "")
+	a.ask(Request{Kind: AddLimit, Name: "peak", Watts: a.LowestCap() + 250, Now: secondsIn(0), Times: daily}, "")
+	const day = 24 * 60 * 60
+	a.tell(Update{Now: secondsIn(day)})
+	if a.ask(Request{Kind: SetLoad, Name: "cooling", Watts: 100, Now: secondsIn(day)}, ""); len(a.Shortfalls(power.Max)) != 1 {
+		t.Fatal("its second period has lost its room")
+	}
+	if a.tell(Update{Now: secondsIn(2 * day)}); len(a.Shortfalls(power.Max)) != 0 {
+		t.Fatal("the nodes are held back for good")
+	}
+}
+
+// With a walk over the nodes for each limit, 100 daily limits stalled the roots of 100,000 nodes.
+func TestARequestLooksAtTheHoldsOnceHoweverManyLimitsAreToCome(t *testing.T) {
+	a := withKeptWatts(t)
+	for i := range 20 {
+		a.ask(limitFor(fmt.Sprint("l", i), a.LowestCap()+100, 100, 200), "")
+	}
+	ahead := a.prospects()
+	if !ahead.mayBeBroken(&a.Schedule.Limits[0]) {
+		t.Fatal("the limit has room")
+	}
+	a.Enclaves = nil
+	for i := range a.Schedule.Limits {
+		if !ahead.mayBeBroken(&a.Schedule.Limits[i]) {
+			t.Fatalf("the nodes are looked at again for limit %d", i)
+		}
+	}
 }

@@ -23,7 +23,8 @@ type LoadCredit struct {
 	Published wire.Credit
 	Held      power.Watts // the most that the hall may be counting on
 
-	// Paid is the part of the loads that has room now, but not under a later limit or fallback. The hall pays for it, so the site may lend that room.
+	// Paid is the part of the loads that the hall pays for, and that the site therefore does not count. It has room now but not under a later
+	// limit or fallback, or else it has none and the hall has said that its nodes have made some.
 	Paid power.Watts `cbor:",omitempty"`
 }
 

@@ -1,6 +1,10 @@
 package state
 
-import "slices"
+import (
+	"slices"
+
+	"wattlease/internal/protocol/wire"
+)
 
 // Doubts is the set of things of which a recovery may have lost a change, and which no operator has confirmed since.
 type Doubts uint8
@@ -82,6 +86,21 @@ const (
 func (s *State) judgeDisks(verdict DiskVerdict) {
 	if s.Doubts &^= DoubtDisks; verdict == DisksDoubted {
 		s.Doubts |= DoubtDisks
+	}
+}
+
+// OutvotedBy returns the index of the latest list of roots that a cache had proved when the disks were doubted, in this epoch, or 0.
+// If the log lacks that list, only an operator ends the doubt, and the same list raises no second one.
+func (m *Machine) OutvotedBy() uint64 {
+	if m.LaterRoots.Epoch != m.Epoch {
+		return 0
+	}
+	return m.LaterRoots.Index
+}
+
+func (s *State) noteLaterRoots(v wire.RootsVersion) {
+	if v.Index > s.OutvotedBy() {
+		s.LaterRoots = v
 	}
 }
 

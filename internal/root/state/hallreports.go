@@ -18,6 +18,8 @@ type HallReport struct {
 	Terms  wire.HallTerms
 	Census Census `cbor:",omitzero" format:"5"`
 
+	Renewal uint64 `cbor:",omitempty" format:"7"` // the number of the summary that had those terms
+
 	// Shared is the site's own word that the hall is down to its share of a base that was freed.
 	Shared bool `cbor:",omitempty" format:"5"`
 
@@ -121,7 +123,7 @@ func (s *State) hearHalls(reports []HallReport) {
 			h.Base = h.Reserved
 			s.publishBase(&h, h.Base)
 		}
-		h.Unshared = h.Unshared && !r.Shared
+		h.Renewal, h.Unshared = r.Renewal, h.Unshared && !r.Shared
 		h.LeftUntested = h.Terms.Left && h.Terms.Untested > 0 && s.Format() >= Format6
 		if !h.Terms.Left {
 			h.LeftWith = 0

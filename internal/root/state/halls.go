@@ -39,6 +39,9 @@ type Hall struct {
 	Unshared  bool        `cbor:",omitempty"` // a freed base has gone to its loan, and it has yet to give up what is others' share
 	LeftWith  power.Watts `cbor:",omitempty"` // Reserved as it was when the hall left, once its base has been changed since
 
+	// Renewal is that of the report with Terms, so that the site's next leader takes no older summary for news.
+	Renewal uint64 `cbor:",omitempty" format:"7"`
+
 	// Minimum is what it gets before any other hall's jobs, as far as it wants that. Unlike a base it is not reserved, and so is lent while unused.
 	Minimum power.Watts `cbor:",omitempty" format:"6"`
 

@@ -138,9 +138,14 @@ func (s *State) planAddLimit(r *Request) (func(), *Refusal) {
 // saveLimit puts a new or changed limit in the schedule. If the limit applies now, this entry waits until it is met.
 func (s *State) saveLimit(l NamedLimit) {
 	s.markReplaced(func(p Pending) bool { return p.Coming && p.Limit == l.Name && s.Schedule.undoesComing(&l) })
+	promised, found := find(s.Schedule.Promises, l.Name)
+	if found && s.Schedule.undoesComing(&l) {
+		promised = Promise{}
+	}
 	s.Schedule.Limits = with(s.Schedule.Limits, l)
 	s.updateCeiling()
-	if p := s.waitForLimit(l); p.Cap < power.Max || p.Coming {
+	p := s.waitForLimit(l)
+	if s.promise(&l, p.Cap > l.Watts && !p.Coming, promised); p.Cap < power.Max || p.Coming {
 		s.Pending = append(s.Pending, p)
 	}
 }
@@ -152,7 +157,7 @@ func (s *State) waitForLimit(l NamedLimit) Pending {
 	if l.Circuit != "" {
 		p.Limits = []AwaitedLimit{{Circuit: l.Circuit, Limit: p.Cap}}
 	}
-	p.Coming = p.Cap > l.Watts && !l.Ended(s.Schedule.Window) && s.Format() >= Format5 && s.mayBeBroken(&l)
+	p.Coming = p.Cap > l.Watts && !l.Ended(s.Schedule.Window) && s.Format() >= Format5 && s.prospects().mayBeBroken(&l)
 	return p
 }
 

@@ -56,6 +56,7 @@ func (s *State) fitRamps(revision uint64) {
 }
 
 // awaitsRamp reports whether p set a ramp that does not yet bound the draw. machine is the cap's budget.
+// A device in quarantine may jump to its highest setting at any moment.
 func (s *State) awaitsRamp(p Pending, machine budget) bool {
-	return isRamp(p) && (!p.Ramped || !machine.obeyed())
+	return isRamp(p) && (!p.Ramped || !machine.obeyed() || machine.distrusts() && s.Format() >= Format7)
 }

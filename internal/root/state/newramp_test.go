@@ -16,6 +16,17 @@ func TestARampWaitsForTheSensorsAndForDevicesThatIgnoreTheirGrants(t *testing.T)
 	a.wantOutcome(ramp, enforced)
 }
 
+func TestARampWaitsForDevicesInQuarantine(t *testing.T) {
+	a := newAsked(t)
+	a.hear(machine("n001", 7, 1, 100))
+	a.tell(Update{Trials: []Trial{{Node: "n001", On: true}}})
+	ramp := a.ask(someRamp, "")
+	a.tell(Update{Ramped: ramp})
+	a.wantOutcome(ramp, underWay)
+	a.tell(Update{Trials: []Trial{{Node: "n001"}}})
+	a.wantOutcome(ramp, enforced)
+}
+
 func TestRepeatsOfARampOrACapAreBoundedAndKeepNoChangeOfNodesOut(t *testing.T) {
 	for _, repeated := range []Request{someRamp, {Kind: SetCap, Watts: 800_000}} {
 		a := newAsked(t)

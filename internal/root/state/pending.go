@@ -33,7 +33,6 @@ type Pending struct {
 	// See cominglimits.go.
 	Coming  bool  `cbor:",omitempty" format:"5"` // the named limit is not applied yet
 	Applied int64 `cbor:",omitempty" format:"5"` // the second at which it stopped being Coming
-	ForLoad bool  `cbor:",omitempty" format:"7"` // the change is a load, which took room that the limit had been promised
 
 	SavedAt int64 `cbor:",omitempty" format:"5"` // its request's At, once the history has dropped that
 

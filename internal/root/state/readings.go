@@ -102,9 +102,9 @@ func (s *State) pruneReadings(machine budget) {
 	o := &s.Schedule.Outcomes
 	s.meet(machine.limit, machine) // as `status` may now call that enforced
 	var kept []UnmetReading
-	fits := true
+	fits, promised := true, s.prunePromises()
 	for _, r := range o.Unmet {
-		fits = fits && s.meet(s.ceilingFor(r.Revision), machine) && (!s.AwaitsRoomAtSite() || r.Revision <= s.Tie.RoomMade)
+		fits = fits && s.meet(s.ceilingFor(r.Revision), machine) && (!s.AwaitsRoomAtSite() || r.Revision <= s.Tie.RoomMade) && (promised == 0 || r.Revision < promised)
 		if r.Fitted = cmp.Or(r.Fitted, s.Revision); !fits {
 			r.Fitted = 0
 		}

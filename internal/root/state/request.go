@@ -125,7 +125,7 @@ func (s *State) request(r *Request) Result {
 		r.was = s.former(r)
 		schedule := s.Schedule
 		if change(); r.Kind == SetLoad {
-			s.awaitLaterLimits(&schedule)
+			s.awaitPromises(&schedule)
 		}
 		s.awaitPriority(r)
 		s.keepPins(r)

@@ -26,6 +26,8 @@ type Schedule struct {
 	Binding string      `cbor:",omitempty"` // that limit
 	Loaded  power.Watts `cbor:",omitempty"` // the most that the loads take in Window
 
+	Promises []Promise `cbor:",omitempty" format:"7"` // by limit
+
 	Outcomes ReadingOutcomes `cbor:",omitempty"`
 }
 
@@ -83,6 +85,7 @@ func (s *State) applySchedule() {
 	}
 	s.followRisingRamps()
 	s.startComingWaits()
+	s.followPromises()
 }
 
 // spent reports whether a limit has ended, and risen past the present cap.

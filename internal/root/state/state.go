@@ -124,6 +124,8 @@ type Machine struct {
 	FormerCap    power.Watts // the last that was known before it
 	Doubts       Doubts      `cbor:"-"` // see storedMachine
 
+	LaterRoots wire.RootsVersion `cbor:",omitzero" format:"7"` // see OutvotedBy
+
 	Rehearsal bool `cbor:",omitempty"` // it was restored for practice, and its roots exchange no datagram with anyone
 
 	RecoveredIn uint64 `cbor:",omitempty"` // the epoch of the last recovery; see MayCall

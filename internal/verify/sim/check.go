@@ -48,6 +48,7 @@ type checker struct {
 	regroupings map[uint64]clock.Time // when each was saved, by its revision
 
 	schedule watchedSchedule
+	promises watchedPromises
 	met      metCeiling
 	changes  []*watchedChange // of nodes, since the last recovery
 	members  []string         // after the last entry
@@ -105,11 +106,12 @@ func (c *checker) committed(command state.Command, result state.Result) {
 		c.fail("cap_change", "the cap is %d W under a feed of %d W", s.Cap, c.feed)
 	}
 	for _, l := range c.limits {
-		c.checkFloorsFit(l, request != nil)
+		c.checkFloorsFit(l, request != nil && !c.leavesOverGuesses(request))
 		c.checkLastingFloorsFit(l, request != nil)
 		c.follow(l)
 	}
 	c.checkOutcomes(request)
+	c.promises.follow(c.world, command, result)
 	c.checkMetCeilings(request)
 	for i, n := range c.world.nodes {
 		c.nodes[i].followAbsence(s, command.Update)
@@ -125,7 +127,7 @@ func (c *checker) check() {
 	c.changed = false
 	for _, l := range c.limits {
 		l.settings, l.bounds, l.stuck = 0, 0, 0
-		l.reserve, l.ranges = 0, 0
+		l.reserve, l.ranges, l.kept = 0, 0, 0
 		clear(l.above)
 	}
 	for i := range c.nodes {
@@ -161,6 +163,7 @@ func (c *checker) check() {
 		if c.holding {
 			l.followCrowding(c.now, loweringLimit+c.settle)
 			l.waitForRoom(c.world, c.settle, func() { c.changed = true })
+			c.checkPromises(l)
 		}
 		if excess := c.excess(l); excess != "" {
 			c.fail("cap", "under %s, %s: %s", l, excess, c.potentials())
@@ -176,6 +179,9 @@ func (l *watchedLimit) count(n *watchedNode, stuck power.Watts, set, most potent
 	l.stuck += stuck
 	if own != nil {
 		l.above[own.Enclave] += n.leased(most, own.Reserved)
+	}
+	if own != nil && own.Hold() != 0 && !own.Unconfirmed {
+		l.kept += max(set.setting-own.Reserved, 0)
 	}
 	if n.counted {
 		l.settings, l.bounds = l.settings+set.setting, l.bounds+most.setting

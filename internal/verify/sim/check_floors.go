@@ -177,6 +177,12 @@ func (l *watchedLimit) lowered(s *state.State) (watts power.Watts) {
 	return watts
 }
 
+// leavesOverGuesses reports whether a forced leaving meets reserves that are a recovery's guesses. The cap must go to the base all the same.
+func (c *checker) leavesOverGuesses(r *state.Request) bool {
+	guessed := func(name string) bool { return c.state.Node(name).Unheard() && c.state.Node(name).Guessed }
+	return r.Kind == state.LeaveSite && r.Force && slices.ContainsFunc(c.state.NodeNames(), guessed)
+}
+
 // checkFloorsFit is called after each entry. asked says that it was a request that took effect.
 func (c *checker) checkFloorsFit(l *watchedLimit, asked bool) {
 	s := c.state

@@ -29,6 +29,7 @@ type watchedLimit struct {
 	// What its nodes may have, which each step adds up anew.
 	settings, bounds power.Watts
 	stuck            power.Watts            // what silent nodes have above their reserved floors
+	kept             power.Watts            // what all nodes with holds have above those
 	reserve, ranges  power.Watts            // what stuck devices in quarantine may draw beyond their bounds, and all in quarantine beyond their reserved floors
 	above            map[string]power.Watts // their floors, by enclave
 }
@@ -138,8 +139,8 @@ func (c *checker) follow(l *watchedLimit) {
 		if enforced && committed > saved.limit {
 			c.fail("cap_change", "%s, %d W, is called enforced while the ledger holds %d W", l, saved.limit, committed)
 		}
-		// The roots say nothing of a limit that no request saved, so that one counts once the ledger fits it.
-		fitsUnasked := saved.revision == 0 && committed <= saved.limit && !s.Recovering
+		// The roots say nothing of a limit that no request saved, so that one counts once the ledger fits it beside the loads.
+		fitsUnasked := saved.revision == 0 && committed+c.lastLoads(l) <= saved.limit && !s.Recovering
 		if enforced || fitsUnasked && !anyPending(s, l.saved[:i]) {
 			l.saved = l.saved[i:]
 			l.saved[0] = savedLimit{limit: saved.limit}

@@ -30,7 +30,8 @@ type siteChecker struct {
 	inDoubt bool        // the site was recovering at the last check, or had yet to account for a hall
 
 	loads       watchedLoads // the site's own
-	loadsResume clock.Time   // no load is checked before, after a recovery
+	promises    watchedPromises
+	loadsResume clock.Time // no load is checked before, after a recovery
 }
 
 // watchedHall is what the site's checker knows of one hall.
@@ -154,6 +155,7 @@ func (c *siteChecker) committed(command state.Command, result state.Result) {
 		return
 	}
 	c.loads.follow(c.world, command, result)
+	c.promises.follow(c.world, command, result)
 	save := func(revision uint64) {
 		c.cap.saved = append(c.cap.saved, savedLimit{limit: s.Cap, revision: revision, at: c.now})
 		c.after(loweringLimit, func() { c.changed = true })
@@ -268,6 +270,7 @@ func (c *siteChecker) check() {
 	c.waitOutDoubts(settle)
 	c.cap.waitForRoom(c.world, settle, func() { c.changed = true })
 	c.checkLoads(settle)
+	c.checkPromises(settle)
 	forSettings, forBounds := c.cap.inForce(c.now, loweringLimit), c.cap.inForce(c.now, loweringLimit+settle)
 	switch held := c.state.Floors() + c.state.Held(); {
 	case c.cap.settings > forSettings:

@@ -369,3 +369,18 @@ func TestASiteCountsOnNothingThatAnOlderHallCannotAcknowledge(t *testing.T) {
 		t.Fatalf("its credit was %+v, and is %+v", before, after)
 	}
 }
+
+func TestASiteIsInForceOnceAHallHasTakenItsLoadOffItsOwnNodes(t *testing.T) {
+	s := newSiteScript(t, "ideal", 0)
+	s.leaveAboveBases(200)
+	inForce := func() bool { return s.log.state.CeilingEnforcement().Standing == state.InForce }
+	s.enforceLoad(s.east, hallSpare+200)
+	s.reach(4*lowest, hallBase)
+	if s.wait(time.Second); !inForce() {
+		t.Fatalf("the ceiling is %s", s.log.state.CeilingEnforcement().Standing)
+	}
+	s.read(s.east, hallSpare+300)
+	if s.wait(time.Second); inForce() {
+		t.Fatal("the ceiling is called enforced over a load that has no room")
+	}
+}

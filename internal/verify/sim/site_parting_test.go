@@ -165,3 +165,41 @@ func TestASiteKeepsItsLeaderWhileAHallThatLeftUnheardJoinsAgain(t *testing.T) {
 		return s.east.log.state.Bound()
 	})
 }
+
+func TestALateSummaryUndoesNoLeavingAtTheSitesNextLeader(t *testing.T) {
+	s := newSiteScript(t, "ideal", 0)
+	var late wire.HallSummary
+	var from *process
+	s.lose(func(sender, _ *process, m wire.Message) bool {
+		if summary, is := m.(*wire.HallSummary); is && from == nil && summary.Hall == s.east.name {
+			late, from = *summary, sender
+			late.Summary.Uses = nil
+		}
+		return false
+	})
+	s.wait(time.Second)
+	s.eastLeaves()
+	s.leader().down()
+	s.wait(2 * time.Second)
+	leader := s.leader()
+	leader.do(func() { leader.root.Receive(leader.now(), from.addr, &late) })
+	if s.wait(time.Second); !s.eastsTerms().Left {
+		t.Fatal("the site has forgotten that the hall has left")
+	}
+}
+
+// The site reserves only the base, so the cap must go there, whatever a recovery has guessed.
+func TestAForcedLeavingOverGuessedFloorsKeepsToTheBaseAndWaits(t *testing.T) {
+	s := newSiteScript(t, "ideal", 0)
+	s.lose(s.site.link(s.east))
+	heal := s.lose(s.between(processesOf(s.east.world.nodes[1:]), append(processesOf(s.east.roots), processesOf(s.east.managers)...), false))
+	s.restoreEast(s.east.log.state.Snapshot())
+	s.askOf(s.east, state.Request{Kind: state.SetFeed, Watts: 4 * highest})
+	s.askOf(s.east, state.Request{Kind: state.SetCap, Watts: 4 * highest})
+	leaving := s.askOf(s.east, state.Request{Kind: state.LeaveSite, Force: true}).Revision
+	if own := s.east.log.state; s.isEnforcedIn(s.east, leaving) || own.Cap != hallBase || own.Floors() <= own.Cap {
+		t.Fatalf("it is called enforced, or the cap is %v over floors of %v", own.Cap, own.Floors())
+	}
+	heal()
+	s.until("the leaving is enforced", func() bool { return s.east.log.state.Enforced(leaving) })
+}

@@ -11,6 +11,9 @@ func featuresFor(seed uint64) drawnFeatures {
 	if isLoadedSeed(seed) {
 		drawn = append(drawn, drawFeatures(seed, loadFeatures)...)
 	}
+	if isPromisedSeed(seed) {
+		drawn = append(drawn, drawFeatures(seed, []feature{promiseFeature})...)
+	}
 	if seed >= FirstUntimedSeed {
 		drawn = append(drawn, feature{name: "redfish", layout: withUsualDevice("redfish"), prepare: (*storm).allowForHolds, rng: streamOf(seed, "redfish")})
 	}

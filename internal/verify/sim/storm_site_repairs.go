@@ -85,6 +85,9 @@ func (s *siteStorm) keepRepairingSite() {
 		}
 	}
 	s.removeLoads()
+	for _, l := range site.Schedule.Limits {
+		s.ask(state.Request{Kind: state.RemoveLimit, Name: l.Name})
+	}
 	lowest := site.LowestCap()
 	for _, h := range s.halls {
 		if !h.log.state.Created() || h.unanswered() {

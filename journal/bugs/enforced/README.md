@@ -99,3 +99,4 @@
 - [A rolling restart of the managers held up "enforced"](rolling-restart-holds-up-enforced.md)
 - [A stalling agent never ended its probation](stalling-agent-never-ends-probation.md)
 - [A later limit lost its room for holds to changes that raise no floor](later-limit-loses-its-room-for-holds.md)
+- [A load, or a hall's hold, took the room of a later limit that was called enforced](later-limit-loses-room-to-loads-and-halls.md)

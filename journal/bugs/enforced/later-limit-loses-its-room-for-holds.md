@@ -15,6 +15,6 @@ And a load's wait passed for the limit's own, which freed the room (`passing-loa
 
 **Cost.** `load set` can time out for such a load, although that is saved and counted.
 
-**Tests.** `TestNoChangeOfHoldsTakesTheRoomOfALaterLimitThatIsEnforced`, `TestNoImportPutsHoldsUnderALaterLimitThatIsEnforced`, `TestALoadThatTakesTheRoomOfALaterLimitWaitsUntilThatIsMet`, `TestTheFirstHoldTakesNoRoomOfADailyLimitThatHasBeenInEffect` and `TestALoadThatWaitsFreesNoRoomOfALaterLimit`.
+**Tests.** `TestNoChangeOfHoldsTakesTheRoomOfALaterLimitThatIsEnforced`, `TestNoImportPutsHoldsUnderALaterLimitThatIsEnforced`, `TestALoadThatTakesTheRoomOfALaterLimitWaitsUntilTheLeasesLeaveThat`, `TestTheFirstHoldTakesNoRoomOfADailyLimitThatHasBeenInEffect` and `TestALoadThatWaitsFreesNoRoomOfALaterLimit`.
 
-**Still open.** Hung nodes can pass the limit beside such a load, as they can pass the cap (`load-passes-an-enforced-later-limit`). Only the first load to take the room waits. A hall's loads and holds, which reach its site in reports, start no wait there.
+**Since.** Hung nodes could still pass the limit beside such a load. [A later fix](later-limit-loses-room-to-loads-and-halls.md) replaced the load's wait.

@@ -102,3 +102,6 @@
 - [A hall's `why` and previews missed what its site does](halls-answers-miss-the-site.md)
 - [A site with many metered halls had no time left to lead](many-metered-halls.md)
 - [A site could prove a limit with a second that its hall could not bound](site-proves-an-unbounded-second.md)
+- [A site said that its cap was not in force, though a hall had made room for its own load](site-over-though-its-hall-has-paid.md)
+- [A late summary undid a hall's leaving](late-summary-undoes-a-leaving.md)
+- [A hall of 0.5.0 was served, though its loads were not counted](old-hall-is-served.md)

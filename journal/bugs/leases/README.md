@@ -51,3 +51,4 @@
 - [A node that woke made offers swing, and its neighbour then held watts for good](woken-node-shakes-offers.md)
 - [The roots' return cut keeping nodes beside a shared circuit](woken-roots-floor-keeping-nodes.md)
 - [A word to fall renewed a lease](word-to-fall-renews-a-lease.md)
+- [A hundred later limits stalled the roots of a large cluster](later-limits-stall-the-roots.md)

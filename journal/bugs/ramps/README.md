@@ -43,3 +43,5 @@
 - [Hung nodes that could not leave switched the ramp off](hung-leavers-switch-the-ramp-off.md)
 - [One move after another hid a fall from the ramp](transits-hide-a-fall.md)
 - [Lower floors cost slow nodes watts under a ramp](floors-leave-transit-unread.md)
+- [A ramp was called enforced over devices in quarantine](ramp-enforced-over-a-quarantine.md)
+- [An election dropped the watts of a floor that had just been lowered](election-drops-a-lowered-floor.md)

@@ -89,3 +89,4 @@
 - [A cache that named later roots ended the doubt of rolled-back ones](any-cache-vouches-for-rolled-back-roots.md)
 - [Each leader weighed a reboot by its own process alone](removed-roots-ticket-skips-the-doubt.md)
 - [An old cache, or one that an edit had cleared, vouched for rolled-back roots](first-cache-outvotes-later-ones.md)
+- [Rolled-back roots leased an old cap although a cache knew better](removed-leader-hears-no-later-cache.md)

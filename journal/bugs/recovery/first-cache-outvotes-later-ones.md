@@ -21,4 +21,4 @@ An agent that knows of later roots stays at its floor after `confirm` too, until
 
 **Tests.** `TestALateCacheBringsTheDoubtBackForAWhile`, `TestAnAgentFollowsNoManagerWhoseRootsLackAChangeThatItKnows` and `TestEditsOfTheClusterFileClearAListButNotItsVersion`. No seed has caches.
 
-**Still open.** Nodes whose caches are all older than the change get their shares of the old cap, if no later cache is heard in time, or if the removed root never stopped, so that no doubt arises.
+**Since.** A cache that came too late, or to a follower, or beside a removed root that never stopped, [now counts too](removed-leader-hears-no-later-cache.md).

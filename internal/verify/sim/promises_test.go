@@ -1,0 +1,80 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"wattlease/internal/base/datasheet"
+	"wattlease/internal/base/power"
+	"wattlease/internal/protocol/wire"
+	"wattlease/internal/root/state"
+)
+
+func TestPromisedSeeds(t *testing.T) {
+	t.Parallel()
+	for seed := uint64(FirstPromisedSeed); seed < FirstPromisedSeed+6; seed++ {
+		if failure := Run(seed, Trace{}); failure != nil {
+			t.Errorf("go run ./cmd/simulate replay %d: %v", seed, failure)
+		}
+	}
+}
+
+func (s *script) limitAhead(circuit string, watts power.Watts) state.Request {
+	from := s.wallTime().Add(time.Hour).Unix()
+	return state.Request{Kind: state.AddLimit, Name: "dr", Circuit: circuit, Watts: watts, Times: &state.Times{From: from, Until: from + 60}}
+}
+
+func (s *script) demandOfPair(first int, headroom power.Watts) {
+	s.t.Helper()
+	s.wait(3 * time.Second)
+	s.demandNear("the settings of an enclave", s.node(first).limit()+s.node(first+1).limit(), 2*lowest+headroom)
+}
+
+func TestALoadCutsOnlyTheEnclavesWhoseHoldsCouldPassALaterLimit(t *testing.T) {
+	s := newHoldScript(t, "n1", datasheet.KeepSetting)
+	s.enforce(s.limitAhead("", 4*lowest+2000))
+	s.demandOfPair(1, 2000)
+	s.enforce(loadOf(1200, 600, 0))
+	s.demandOfPair(1, 800)
+	s.demandOfPair(3, 2000)
+	s.leader().down()
+	s.demandOfPair(1, 800)
+	s.enforce(state.Request{Kind: state.RemoveLimit, Name: "dr"})
+	s.demandOfPair(1, 1400)
+}
+
+func TestAHungNodeTakesFromWhatOtherHoldsMayKeepUnderALaterLimit(t *testing.T) {
+	s := newHoldScript(t, "n1,n3", datasheet.NeverReclaim)
+	s.enforce(s.limitAhead("", 4*lowest+3800))
+	s.lasting(forGood, s.node(1).hang(forGood, datasheet.NeverReclaim))
+	s.wait(longWait)
+	s.enforce(loadOf(2400, 600, 0))
+	s.demandOfPair(3, 400)
+}
+
+func TestACircuitsLoadLeavesItsLaterLimitRoomForHolds(t *testing.T) {
+	s := newHoldScript(t, "n1", datasheet.KeepSetting)
+	s.enforce(state.Request{Kind: state.AddCircuit, Name: "c", Nodes: "n[1-2]", Watts: 2*highest + 1200})
+	s.enforce(s.limitAhead("c", 2*lowest+2000))
+	table := &state.Table{Lines: []state.CircuitLoad{{Circuit: "c", Watts: 1200, Fallback: 1200}}}
+	s.enforce(state.Request{Kind: state.SetLoad, Name: circuitsLoad, Terms: state.LoadTerms{TTL: new(int64(600))}, Table: table})
+	s.demandOfPair(1, 800)
+}
+
+func TestAHallsNewHoldWaitsUntilItsLoanFitsALaterLimitOfItsSite(t *testing.T) {
+	s := newSiteScript(t, "ideal", 0)
+	s.east.holding = true
+	s.enforce(s.limitAhead("", 2*hallBase+300))
+	lift := s.lose(func(from, _ *process, m wire.Message) bool {
+		o, isOffer := m.(*wire.Offer)
+		return isOffer && from.w == s.east.world && o.Headroom < o.Held
+	})
+	hold := s.askOf(s.east, state.Request{Kind: state.SetHardware, Nodes: "n[1-4]", Hold: datasheet.KeepSetting.Spec()}).Revision
+	if s.wait(time.Second / 5); s.east.log.state.Tie.Known.Hold != 0 {
+		t.Fatal("the site has accepted the hold over the whole loan")
+	}
+	if lift(); !s.isEnforcedIn(s.east, hold) {
+		t.Fatal("the hold waits for good")
+	}
+	s.reach(hallBase+300, siteCap-hallBase-300)
+}

@@ -1,0 +1,33 @@
+# How does a later limit keep room that nobody can refuse to take?
+
+## The problem
+
+A later limit is called enforced at once if it has room for all that nodes with holds can keep. No outcome may change, so that room must stay.
+Requests that would take it are refused. But a load is a fact, and a site cannot refuse a hold that a hall has saved. Nodes that then hung passed the limit by 17 and 100 kW.
+No seed had seen it, since the checker excused whatever silent nodes kept. With a check that they have no more than the limit leaves, from the moment that it is called enforced, 3 of 200 new seeds failed.
+
+## Options
+
+Only the first and the last were built.
+
+| Option | Outcome |
+|---|---|
+| The load's change stays pending until the limit is met | What we had. It says something true of the load, and protects nothing |
+| Call no later limit enforced before it is met | It breaks programs that wait for that word, in clusters that have no hold at all |
+| Tell the halls of the limit, so that they refuse holds | A hall of 0.6.0 would not, a real node has a hold unasked, and it does nothing for loads |
+| Apply the whole limit early | The least code. But one hall's hold would keep the whole site at that limit, perhaps for weeks |
+| Narrow the ranges of the nodes with holds | It cuts nobody else. But each reading of a meter would change rosters, and a site knows no nodes |
+| **Bound the leases of the enclaves or halls that have holds** | Chosen. It is one rule for the cap, a circuit and a site |
+
+## The design
+
+`state/promises.go` records which starts were promised, and says how much room is left. `offers/promises.go` divides that among the lines with holds, in proportion to what their nodes could keep. What a silent line keeps comes off the others.
+A load is enforced once the ledger fits. A hall gives no node a new hold until the site has echoed it, so the site now echoes only after its cut.
+
+A daily limit is weighed again after each period. If it has no room then, it is no longer promised, like one that was saved after the holds. Otherwise one load would hold nodes back for good.
+
+## Costs
+
+- Other nodes in an enclave with a hold are cut with it, until the limit starts. If every enclave has one, the whole machine may sit near its floors. `later_limit_binds` says so, and how to end it.
+- Under a circuit's limit, the watts that this frees go to nobody else.
+- Nodes that hung before the load rose cannot be cut. That load stays pending, as it would under a present cap.
