@@ -218,4 +218,4 @@ One entry for each bug: who found it, how it showed, its cause, the fix, its tes
 
 [The last check](last-check.md) says what was run on this version, and what was seen but not traced.
 These say what became of bugs that were only suspected: in [saved data](leads/1.md), [the cap](leads/2.md), [halls](leads/3.md), [bills](leads/bills.md),
-[falls and access](leads/falls.md), [reuse](leads/6.md), [answers](leads/7.md) and [checks](leads/checks.md). [Those since 0.6.0](leads/since-0.6.md) are still open.
+[falls and access](leads/falls.md), [reuse](leads/6.md), [answers](leads/7.md), [users' files](leads/files.md) and [checks](leads/checks.md). [Those since 0.6.0](leads/since-0.6.md) are still open.

@@ -180,14 +180,16 @@ func TestADeathUnderDistantRootsCostsNoLease(t *testing.T) {
 		"of the leader": func(s *script) *process { return s.leader().self() },
 	}
 	for name, victim := range victims {
-		for phase := range 5 { // of the renewals, which are 500 ms apart
-			t.Run(name, func(t *testing.T) {
-				s := newScript(t, 5, 4000)
-				s.rule(&rule{match: s.between(processesOf(s.roots), s.processes, false), delay: 200 * time.Millisecond})
-				s.keepLeases(5*time.Second + time.Duration(phase)*190*time.Millisecond)
-				victim(s).down()
-				s.keepLeases(6 * time.Second)
-			})
+		for _, delay := range []time.Duration{200 * time.Millisecond, 249 * time.Millisecond} {
+			for phase := range 5 { // of the renewals, which are 500 ms apart
+				t.Run(name, func(t *testing.T) {
+					s := newScript(t, 5, 4000)
+					s.rule(&rule{match: s.between(processesOf(s.roots), s.processes, false), delay: delay})
+					s.keepLeases(5*time.Second + time.Duration(phase)*190*time.Millisecond)
+					victim(s).down()
+					s.keepLeases(6 * time.Second)
+				})
+			}
 		}
 	}
 }

@@ -85,3 +85,4 @@
 - [`why` advised a higher floor during a recovery](why-hides-a-recovery.md)
 - [`why`, `status` and `circuit list` named the wrong cause](wrong-cause-named.md)
 - [The page said less than the command line, or something else](page-says-less-than-the-command-line.md)
+- [The shorter manual disagreed with itself, and had lost some limits](shorter-manual-disagreed.md)
