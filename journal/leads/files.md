@@ -10,4 +10,5 @@ Each kind of file that users write was saved again in 10 to 74 ways, as Windows,
 | A token, `ca.pem` | 10, 11 | The same result. A certificate with only CR between its lines is refused |
 
 A meter's `ca_file` was the one file that was read with no look at a byte-order mark, which a reading of the code showed. `TestAnAuthorityThatWindowsHasSavedIsRead` has the fix.
+Three more were fixed: a trace's time with a space before its unit was refused, so was a client's secret that looks like a number, and the error for a comment in Latin-1 did not say to save the file as UTF-8.
 Loads and nodes have no tables of their own.

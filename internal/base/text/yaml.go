@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"regexp"
 	"strings"
+	"unicode/utf8"
 
 	"go.yaml.in/yaml/v4"
 )
@@ -61,6 +62,8 @@ func explain(err error, data []byte) (line int, cause string, isUsual bool) {
 		cause += ` (inside { } or [ ], put a hostlist in quotes: "n[0001-0064]")`
 	case strings.HasPrefix(strings.TrimLeft(lineOf(data, line), " "), "\t"):
 		cause += " (indent with spaces, not tabs)"
+	case !utf8.Valid(data):
+		cause = "the file has a character in another encoding, perhaps in a comment: save it as UTF-8"
 	case bytes.ContainsRune(data, '\u00a0'):
 		cause += " (the file has no-break spaces: make them plain ones)"
 	default:

@@ -202,6 +202,11 @@ func decode(value *yaml.Node, into any) error {
 			return into.UnmarshalText([]byte(value.Value))
 		}
 		return errors.New("want " + want)
+	case *string:
+		if value.Kind == yaml.ScalarNode && value.Style&yaml.TaggedStyle == 0 { // an id or a secret may look like a number, as 12e45 does
+			*into = value.Value
+			return nil
+		}
 	case *int:
 		want = "a whole number, without quotes"
 	case *bool:

@@ -33,6 +33,8 @@ func TestTheFileForSignInNamesItsFaults(t *testing.T) {
 		good + "groups_claim: ''\n": "line 5: groups_claim: has an empty value",
 		strings.TrimSuffix(good, "name_claim: sub\n"): "name_claim is missing",
 		good + "scheduler: [slurm]\n":                 "line 5: scheduler: unknown key",
+		good + "client_secret: 12e45\n":               "chmod 600",
+		good + "# K\xfchlung\n":                       "line 5: the file has a character in another encoding",
 		good + "session: 12\n":                        "line 5: session: want a time",
 		good + "session: 169h\n":                      "line 5: session: want a time",
 		good + "domain: '@lab'\n":                     "line 5: domain: want only",

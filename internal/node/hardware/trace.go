@@ -91,13 +91,15 @@ func readTrace(r io.Reader) (Trace, error) {
 
 var groupedWatts = regexp.MustCompile(`^[1-9]\d?\.\d{3}$`)
 
+var spacedUnit = regexp.MustCompile(` (\pL+)$`)
+
 type traceParser struct {
 	trace Trace
 	first time.Duration
 }
 
 func (p *traceParser) step(when, watts string) error {
-	at, err := time.ParseDuration(when)
+	at, err := time.ParseDuration(spacedUnit.ReplaceAllString(when, "$1"))
 	if seconds, notBare := strconv.ParseFloat(when, 64); notBare == nil {
 		at, err = time.ParseDuration(fmt.Sprintf("%.9fs", seconds))
 	}

@@ -23,6 +23,7 @@ func TestTracesAsPeopleSaveThem(t *testing.T) {
 	want := Trace{{0, 3100}, {1500 * time.Millisecond, 1600}}
 	for _, content := range []string{
 		"0s,3.1kW\n1.5s,1.6kW\n",
+		"0 s,3.1 kW\n1500 ms,1.6 kW\n",
 		"\ufeffTime;Demand;\r\n\r\n0;3100;\r\n;;\r\n1.5;1600;",
 		"# measured\n\"10\"\t\"3.1 kW\"\n11500ms\t1600W\n",
 		"note,demand,time\ra,3100,0E+00\r,1600,1.5\r",
