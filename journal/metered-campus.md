@@ -82,6 +82,18 @@ That is 5.3% of the cap before steadiness, so **a use of 95% is out of reach** w
 After a step of 20 MW the windows need about 25 s to be good again, and the scenario has four such steps and the frozen minute. So a better reader could gain about 1 MW for about a quarter of the run. We left it alone.
 The starved runs had margins of up to 9 MW, which this does not explain. A takeover leaves up to 3 s of an enclave unmeasured, which counts as other loads, and that is the likely cause.
 
+## On idle cores, beside 0.6.0
+
+Twelve fresh seeds (29310 to 29313, 29320 to 29323 and 29330 to 29333) were played on real processes on 32 idle cores, by 0.6.0 and 41bfba6f in turns.
+
+| | 0.6.0 | 41bfba6f |
+|---|---|---|
+| Runs that broke `reuse`; breaks in all | 12; 47 | 12; 48 |
+| Mean `work_lost_pct` | 21.3 | 20.6 |
+| Mean `misplaced_pct` | 10.3 | 10.6 |
+
+No node fell, and no other promise broke. So the starved host explains the lost leases of the first runs, and not `reuse`.
+
 ## The audit
 
 It took about 20 core-minutes, and several minutes of that on one core. Each change was found by a profile, and they were timed only together.

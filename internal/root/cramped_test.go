@@ -17,7 +17,7 @@ func TestAFloodOfJobsWaitsOnlyWhileADiskIsLow(t *testing.T) {
 	d.config.Date = func() (time.Time, time.Duration) {
 		return time.UnixMilli(1_800_000_000_000).Add(time.Duration(d.now)), 0
 	}
-	d.config.AnyDiskLow = func() bool { return low }
+	d.config.NeedsLowDisk = func() bool { return low }
 	d.wait(time.Second)
 	submit := func(request state.Request) (err error) {
 		d.Submit(request, func(_ state.Result, failure error) { err = failure })
@@ -53,7 +53,7 @@ func TestAFloodOfJobsWaitsOnlyWhileADiskIsLow(t *testing.T) {
 func TestALowDiskHasNoNoticeWaitForTheBook(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		d, book := newDesk(datasheet.Device{}), bookkeeping.NewDesk()
-		d.config.AnyDiskLow = func() bool { return true }
+		d.config.NeedsLowDisk = func() bool { return true }
 		d.wait(time.Second)
 		d.state.KeepBookAt(book)
 		book.Post(func() { time.Sleep(time.Minute) })

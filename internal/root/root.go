@@ -103,8 +103,8 @@ type Config struct {
 	// Knock, if set, lets a leader learn at once that a manager's process has ended.
 	Knock placement.Knock
 
-	// AnyDiskLow, if set, reports whether some root's disk is nearly full.
-	AnyDiskLow func() bool
+	// NeedsLowDisk, if set, reports whether the roots have no majority without one whose disk is nearly full.
+	NeedsLowDisk func() bool
 
 	// Stopwatch, if set, times the work on bills, which leases must not wait for.
 	Stopwatch clock.Clock
@@ -414,7 +414,7 @@ func (r *Root) Read(done func(error)) {
 // isCramped reports whether a request announces jobs for which the roots may have no room. A log that is full costs every lease.
 func (r *Root) isCramped(request *state.Request) bool {
 	announces := request.Kind.IsNotice() && (request.Nodes != "" || len(request.Jobs) > 0)
-	return announces && r.config.AnyDiskLow != nil && r.config.AnyDiskLow() && r.flooded.Load()
+	return announces && r.config.NeedsLowDisk != nil && r.config.NeedsLowDisk() && r.flooded.Load()
 }
 
 func (r *Root) admit() error {

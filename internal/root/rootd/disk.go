@@ -49,7 +49,7 @@ func (d disk) Encode(encode func() []byte) {
 	})
 }
 
-func (s *Server) anyDiskLow() bool { return needsLowDisk(s.Replicas().Replicas) }
+func (s *Server) needsLowDisk() bool { return needsLowDisk(s.Replicas().Replicas) }
 
 // needsLowDisk reports whether the roots lack a majority without one whose disk is nearly full. Until then, such a root is no worse than a dead one.
 func needsLowDisk(roots []consensus.Member) bool {

@@ -148,7 +148,7 @@ func (s *Server) load() (err error) {
 	s.root = root.New(root.Config{
 		Genesis: s.genesis, Applied: applied, BookFault: bookFault, Draws: s.draws.Hear, Date: date, KeptClock: s.jobs.LastClock(), Time: s.replica.Time,
 		Site: s.reachSite, Roots: func() wire.RootSums { return cluster.Sums(s.Roots()) }, Admin: c.trustedAdmin(), Stopwatch: s.config.Clock, Helper: helper{s}, Desk: s.desk,
-		AnyDiskLow: s.anyDiskLow, AfterReboot: func() bool { return s.replica.AfterReboot() && !c.Disposable },
+		NeedsLowDisk: s.needsLowDisk, AfterReboot: func() bool { return s.replica.AfterReboot() && !c.Disposable },
 		RootsVersion: func() wire.RootsVersion { return s.Roots().RootsVersion }, ProveRoots: s.directory.prove, Knock: s.knock,
 	}, s.replica, outbox{s})
 	return s.replica.Start(s.root)
