@@ -363,6 +363,9 @@ func (b *Book) moveEnd(r *Run, at, date int64, guessed bool) {
 	if r.Ended == 0 {
 		r.LastListed = b.Listed
 	}
+	if b.Format7 && r.EndGuessed && !guessed && len(r.Stakings) > 0 { // its neighbours have doubted it
+		r.disturb(b.unseenTime(r)...)
+	}
 	if !guessed {
 		defer b.spare(r, nil, Period{at, r.Until})()
 	}

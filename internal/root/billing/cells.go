@@ -76,7 +76,7 @@ func (c *Collector) takeKeptCells(q *question) (taken bool) {
 				if paid.Length() > 0 && (paid.Until != own.From || paid.Nodes[0] != key.node) {
 					pay()
 				}
-				paid.add(c.book, heard.said, heard.circuits, own, p.fraction)
+				paid.add(c.book, heard.said, heard.circuits, own, p.rate)
 				c.work += visitWork / 100
 			}
 		}

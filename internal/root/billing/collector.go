@@ -100,9 +100,10 @@ type question struct {
 
 type answer struct {
 	Region
-	tally  wire.Tally
-	known  []Hold // as HoldsOf takes them
-	shared int64  // as in Measurement
+	tally wire.Tally
+	known []Hold // as HoldsOf takes them
+
+	shared, doubted int64 // as in Measurement
 }
 
 // NewCollector returns one for a root that has begun to lead.
@@ -198,10 +199,10 @@ func (a *account) allQuestions() []*question {
 
 // offer reports whether a question lacked any of an answer.
 func (c *Collector) offer(now clock.Time, q *question, said *wire.Answer, circuits []Hold) (taken bool) {
-	own, fraction, lacked := q.partOf(Region{said.Nodes, Period{said.From, said.Until}})
+	own, paying, lacked := q.partOf(Region{said.Nodes, Period{said.From, said.Until}})
 	if taken = lacked && q.Job == said.Job; taken {
 		var paid payment
-		paid.add(c.book, said, circuits, own, fraction)
+		paid.add(c.book, said, circuits, own, paying)
 		q.take(now, &paid)
 	}
 	return taken
@@ -217,9 +218,15 @@ func (q *question) take(now clock.Time, paid *payment) {
 		i, q.answers = len(q.answers), append(q.answers, answer{Region: paid.Region})
 	}
 	sum, tally := &q.answers[i], paid.rounded(cmp.Or(q.crumbs, new(float64)))
-	sum.Nodes, sum.known, sum.shared = sum.Nodes.Union(paid.Nodes), append(sum.known, paid.known...), sum.shared+paid.shared
-	sum.tally.Join(&tally)
+	sum.join(&paid.answer, &tally)
 	q.joinPortions()
+}
+
+// join adds another answer, with a tally in place of its own.
+func (a *answer) join(other *answer, tally *wire.Tally) {
+	a.Nodes, a.known = a.Nodes.Union(other.Nodes), append(a.known, other.known...)
+	a.shared, a.doubted = a.shared+other.shared, a.doubted+other.doubted
+	a.tally.Join(tally)
 }
 
 // NextTurn returns when the next turn is due. That is sooner if the last one left work undone, as when thousands of jobs have ended together.
@@ -342,7 +349,7 @@ func (c *Collector) count(r *Run, q *question, owed regions) regions {
 			t.Witness = wire.Witness{}
 		}
 		holds := HoldsOf(t.Throttled, a.known, func(circuit string) cause.Bounds { return c.book.boundsAt(a.From, circuit) })
-		count := Count{Run: r.Serial, Edits: r.Edits, Region: a.Region, Witness: t.Witness, Measurement: Measurement{t.Millis, t.Joules, t.Withheld, slices.Max(t.Draws[:]), holds, a.shared}}
+		count := Count{Run: r.Serial, Edits: r.Edits, Region: a.Region, Witness: t.Witness, Measurement: Measurement{t.Millis, t.Joules, t.Withheld, slices.Max(t.Draws[:]), holds, a.shared, a.doubted}}
 		if !q.isCrowded() { // or the run's fraction is only known by the cell, and so is its peak
 			c.doubtPeak(r, &count)
 		}

@@ -55,7 +55,7 @@ func (r *Run) withCopy(kept Slice, counted Measurement, paidUntil, had int64) Me
 			sum.add(s.Measurement)
 		}
 	}
-	if sum = sum.AtMost(had); sum.Millis > counted.Millis {
+	if sum = sum.AtMost(had); sum.Millis-sum.Doubted > counted.Millis {
 		return sum
 	}
 	return counted

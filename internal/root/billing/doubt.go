@@ -19,7 +19,7 @@ func (b *Book) UndateShared(r *Run, since int64) {
 	}
 }
 
-// succeeds reports whether a run began while nobody knows if another still ran. The other pays for none of that time, so it takes none from the run.
+// succeeds reports whether a run began while nobody knows if another still ran. The other pays for none of that time, so it does not take the nodes whole.
 func (b *Book) succeeds(r, other *Run) bool {
 	return b.Format5 && other.Undated.From < r.From && r.From < other.Undated.Until
 }
@@ -69,11 +69,6 @@ func (b *Book) doubtsOf(r, other *Run) (doubts []Count) {
 	// After a restore, a doubt reaches back to the backup. A job that began since then has most likely followed the other; see succeeds.
 	if since := other.Unsure.hull().From; since >= b.LastLost.Until || since >= r.began() {
 		for _, region := range other.Unsure.during(other.Period) {
-			doubts = append(doubts, Count{Region: region})
-		}
-	}
-	if b.Format7 && !b.succeeds(r, other) {
-		for _, region := range other.stayed(other.Undated) {
 			doubts = append(doubts, Count{Region: region})
 		}
 	}

@@ -27,7 +27,7 @@ type Inheritance struct {
 }
 
 func (i *Inheritance) measurement() Measurement {
-	return Measurement{i.Measured, i.Sums.Joules, i.Sums.Withheld, i.Peak, i.Holds, i.Shared}
+	return Measurement{i.Measured, i.Sums.Joules, i.Sums.Withheld, i.Peak, i.Holds, i.Shared, i.Doubted}
 }
 
 // Inheriting reports whether the book takes any inheritance at present.

@@ -1,37 +1,46 @@
 package billing
 
-// A revived run keeps its stakes for as long as it may have run, so its neighbours pay only their shares. If it had ended, they owe more.
-// Dates put that right, but another recovery may come first, and keep a neighbour's record or copy as it is. So those show the rest as a gap.
+import "iter"
 
-// mayHaveBeenGone returns where a revived run keeps its stakes, although nothing shows that it still ran. It is empty for any other.
-func (b *Book) mayHaveBeenGone(r *Run) Region {
-	switch v := r.Revival; {
-	case v == nil:
-	case r.EndGuessed:
-		unseen := b.unseenTime(r)
-		return Region{r.lastNodes(), Period{max(v.Lost.From, r.From), unseen[len(unseen)-1].Until}}
-	case r.Ended == 0 && (r.InDoubt() || b.InDoubt && !v.Confirmed):
-		return Region{r.lastNodes(), Period{max(v.Lost.From, r.From), Forever}}
+// A run keeps its stakes for as long as it may have run, so no neighbour pays for it. If it had ended, they owe more.
+// So a neighbour pays what it surely owes, and its gap also has as much time as the rest may be worth: Measurement.Doubted.
+//
+// That is a part of each count, and lasts until a date has the time counted again. Only the doubt about jobs that still run after a
+// recovery is left out of the counts, and added to each record. The first list ends that one, and most often changes no fraction.
+
+// holdsFor divides all time by what the run's stakes are to a run that is being counted.
+func (r *Run) holdsFor(counted *Run) iter.Seq2[holder, Period] {
+	return func(yield func(holder, Period) bool) {
+		if r == counted {
+			yield(itself, Period{0, Forever})
+			return
+		}
+		sure := Period{0, Forever}
+		if r.EndGuessed {
+			sure.Until = min(r.Until, r.paidUntil())
+		}
+		undated := r.Undated.within(sure)
+		_ = yield(neighbour, Period{0, undated.From}) && yield(doubtedNeighbour, undated) &&
+			yield(neighbour, Period{undated.Until, sure.Until}) && yield(doubtedNeighbour, Period{sure.Until, Forever})
 	}
-	return Region{}
 }
 
-// doubtShares takes a run's record of a period. It moves as much measured time into the gap as such neighbours' shares may be worth.
+// isUnconfirmed reports whether a run is taken to go on only because a backup had it.
+func (b *Book) isUnconfirmed(r *Run) bool {
+	return r.Ended == 0 && r.Revival != nil && (r.InDoubt() || b.InDoubt && !r.Revival.Confirmed)
+}
+
+// doubtShares takes a run's record of a period, and adds the doubt about its unconfirmed neighbours.
 func (b *Book) doubtShares(r *Run, p Period, record *Record) {
-	if !b.Format7 || record.Shared == 0 || b.LastLost.Until == 0 {
+	if !b.Format7 || record.Shared == 0 || !b.InDoubt {
 		return
 	}
 	var doubted regions
 	var theirs Stake
-	others := b.index.revivedOn(r.allNodes(), func(other *Run) bool { // hundreds may share a node
-		return other.Revival.Lost.From < p.Until && (other.Ended == 0 || other.unseenUntil() > p.From)
-	})
-	if b.InDoubt { // those that still run
-		near, _ := b.index.near(Region{r.allNodes(), Period{p.Until - 1, p.Until}})
-		others = sortedOnce(append(others, near...))
-	}
-	for _, other := range others {
-		if gone := b.mayHaveBeenGone(other); other.ID != r.ID && r.mayShareWith(other) && gone.Overlaps(p) {
+	near, _ := b.index.near(Region{r.allNodes(), Period{p.Until - 1, p.Until}})
+	for _, other := range near {
+		if other.ID != r.ID && r.mayShareWith(other) && b.isUnconfirmed(other) {
+			gone := Region{other.lastNodes(), Period{max(other.Revival.Lost.From, other.From), Forever}}
 			_, most := other.stakeRange()
 			doubted, theirs = doubted.without(gone).with(gone), theirs.plus(most)
 		}
@@ -44,8 +53,7 @@ func (b *Book) doubtShares(r *Run, p Period, record *Record) {
 		}
 	}
 	own, _ := r.stakeRange()
-	gap := times(min(nodeMillis, record.Shared), 1-own.fractionOf(own.plus(theirs)))
-	record.Measured, record.Shared, record.Sums.Gap = record.Measured-gap, record.Shared-gap, record.Sums.Gap+gap
+	record.doubt(times(min(nodeMillis, record.Shared), 1-own.fractionOf(own.plus(theirs))))
 }
 
 // stakeRange returns the least and the most that the run has held of any node.
@@ -83,10 +91,8 @@ func (b *Book) reviewShares() {
 		return
 	}
 	for _, r := range b.ended {
-		if saved := r.Saved; saved != nil && saved.Sums.Gap > 0 && len(r.Stakings) > 0 && r.Stale == 0 && saved.Number>>32 == b.LastRecord>>32 {
-			if saved.Measured < r.record(r.Period).Measured && saved.Measured < b.recordWithDoubts(r).Measured {
-				b.note(r)
-			}
+		if saved := r.Saved; saved != nil && saved.Doubted > 0 && r.Stale == 0 && saved.Number>>32 == b.LastRecord>>32 && saved.Doubted > b.recordWithDoubts(r).Doubted {
+			b.note(r)
 		}
 	}
 }

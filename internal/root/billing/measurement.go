@@ -47,11 +47,15 @@ type Measurement struct {
 	Holds    []Hold      `cbor:"44,keyasint,omitempty"` // the longest first; never changed in place
 
 	Shared int64 `cbor:"45,keyasint,omitempty" format:"6"` // the part of Millis for which it has only a fraction of the energy
+
+	// Doubted is the part of Shared for which it would owe its nodes' energy too, if the neighbours were gone of whom nobody knows; see lostsharers.go.
+	Doubted int64 `cbor:"46,keyasint,omitempty" format:"7"`
 }
 
 func (m *Measurement) add(other Measurement) {
 	m.Millis, m.Joules, m.Withheld = m.Millis+other.Millis, m.Joules+other.Joules, m.Withheld+other.Withheld
 	m.Peak, m.Holds, m.Shared = max(m.Peak, other.Peak), sumHolds(slices.Concat(m.Holds, other.Holds)), m.Shared+other.Shared
+	m.Doubted += other.Doubted
 }
 
 // AtMost cuts a measurement of format 3 down to some node-milliseconds, at its mean draw. Nobody can count that time again.
@@ -60,7 +64,7 @@ func (m Measurement) AtMost(millis int64) Measurement {
 		return m
 	}
 	part := func(n int64) int64 { return int64(float64(n) * float64(millis) / float64(m.Millis)) }
-	cut := Measurement{Millis: millis, Joules: part(m.Joules), Withheld: part(m.Withheld), Peak: m.Peak, Shared: part(m.Shared)}
+	cut := Measurement{Millis: millis, Joules: part(m.Joules), Withheld: part(m.Withheld), Peak: m.Peak, Shared: part(m.Shared), Doubted: min(m.Doubted, millis)}
 	for _, h := range m.Holds {
 		cut.Holds = append(cut.Holds, Hold{Code: h.Code, Name: h.Name, NodeMillis: part(h.NodeMillis)})
 	}

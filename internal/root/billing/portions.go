@@ -28,8 +28,37 @@ type portion struct {
 // stint is a time in which a run pays for one fraction of some node.
 type stint struct {
 	Period
+	rate
+	crowded bool
+}
+
+// rate says what a run pays of a node's energy.
+type rate struct {
 	fraction float64
-	crowded  bool
+	doubt    float64 // the part of the time that is Measurement.Doubted
+}
+
+var wholeNode = rate{fraction: 1}
+
+// holder says whose a stake is.
+type holder uint8
+
+const (
+	itself holder = iota
+	neighbour
+	doubtedNeighbour // it may not have run then
+)
+
+// holdings has the sum of the stakes in a node for each kind of holder.
+type holdings [doubtedNeighbour + 1]Stake
+
+func (h *holdings) rate() rate {
+	own, sure := h[itself], h[itself].plus(h[neighbour])
+	least, most := own.fractionOf(sure.plus(h[doubtedNeighbour])), own.fractionOf(sure)
+	if least >= most {
+		return rate{fraction: least}
+	}
+	return rate{least, 1 - least/most}
 }
 
 // asked returns the time to ask about for a part of the stint.
@@ -43,7 +72,7 @@ func (s stint) asked(part Period) Period {
 // stakeChange is a stake that one node gains at some time, or with negative numbers loses.
 type stakeChange struct {
 	at         int64
-	own        bool
+	holder     holder
 	gpus, cpus int64
 }
 
@@ -54,14 +83,14 @@ type nodeStakes struct {
 	count   int           // of stakes
 }
 
-func (n *nodeStakes) add(p Period, own bool, gpus, cpus int64) {
-	if n.count++; p.From <= n.From && !own {
+func (n *nodeStakes) add(p Period, by holder, gpus, cpus int64) {
+	if n.count++; p.From <= n.From && by == neighbour {
 		n.changes[0].gpus, n.changes[0].cpus = n.changes[0].gpus+gpus, n.changes[0].cpus+cpus
 	} else {
-		n.changes = append(n.changes, stakeChange{p.From, own, gpus, cpus})
+		n.changes = append(n.changes, stakeChange{max(p.From, n.From), by, gpus, cpus})
 	}
 	if p.Until < n.Until {
-		n.changes = append(n.changes, stakeChange{p.Until, own, -gpus, -cpus})
+		n.changes = append(n.changes, stakeChange{p.Until, by, -gpus, -cpus})
 	}
 }
 
@@ -76,24 +105,26 @@ func (c *Collector) portionsOf(r *Run, region Region) []portion {
 	on := func(node uint32) *nodeStakes {
 		if last == nil || node != lastNode {
 			if stakes[node] == nil {
-				stakes[node] = &nodeStakes{Period: region.Period, changes: []stakeChange{{at: region.From}}}
+				stakes[node] = &nodeStakes{Period: region.Period, changes: []stakeChange{{at: region.From, holder: neighbour}}}
 			}
 			last, lastNode = stakes[node], node
 		}
 		return last
 	}
 	note := func(run *Run, within Region) {
-		for part, stake := range run.stakesIn(within) {
-			for n := range part.Nodes.All {
-				on(n).add(part.Period, run == r, stake.GPUs, stake.CPUs)
-				c.work++
+		for by, p := range run.holdsFor(r) {
+			for part, stake := range run.stakesIn(Region{within.Nodes, within.Period.common(p)}) {
+				for n := range part.Nodes.All {
+					on(n).add(part.Period, by, stake.GPUs, stake.CPUs)
+					c.work++
+				}
 			}
 		}
 	}
 	near := c.around(r, region) // if they are not known, the run is not charged
 	for t := range near.plain.all {
 		if t.about.staked {
-			on(t.about.node).add(t.Period, false, t.about.gpus, t.about.cpus)
+			on(t.about.node).add(t.Period, neighbour, t.about.gpus, t.about.cpus)
 		}
 	}
 	for _, other := range near.others {
@@ -113,7 +144,7 @@ func (c *Collector) portionsOf(r *Run, region Region) []portion {
 	}
 	shared := ranges.Of(slices.Collect(maps.Keys(stakes))...)
 	note(r, Region{shared, region.Period})
-	return append(groupPortions(shared, stakes), portion{region.Nodes.Without(shared), stint{Period: region.Period, fraction: 1}})
+	return append(groupPortions(shared, stakes), portion{region.Nodes.Without(shared), stint{Period: region.Period, rate: wholeNode}})
 }
 
 func (n *nodeStakes) stints() []stint {
@@ -151,18 +182,15 @@ func groupPortions(nodes ranges.Set, stakes map[uint32]*nodeStakes) (portions []
 // stintsOf divides a period by the changes of one node's stakes.
 func stintsOf(p Period, changes []stakeChange) (stints []stint) {
 	slices.SortFunc(changes, func(a, b stakeChange) int { return cmp.Compare(a.at, b.at) })
-	var own, all Stake
+	var held holdings
 	from := p.From
 	for _, change := range append(changes, stakeChange{at: p.Until}) {
-		if last := len(stints) - 1; last >= 0 && stints[last].fraction == own.fractionOf(all) {
+		if last, paying := len(stints)-1, held.rate(); last >= 0 && stints[last].rate == paying {
 			stints[last].Until = change.at
 		} else if change.at > from {
-			stints = append(stints, stint{Period: Period{from, change.at}, fraction: own.fractionOf(all)})
+			stints = append(stints, stint{Period: Period{from, change.at}, rate: paying})
 		}
-		from, all.GPUs, all.CPUs = change.at, all.GPUs+change.gpus, all.CPUs+change.cpus
-		if change.own {
-			own.GPUs, own.CPUs = own.GPUs+change.gpus, own.CPUs+change.cpus
-		}
+		from, held[change.holder] = change.at, held[change.holder].plus(Stake{GPUs: change.gpus, CPUs: change.cpus})
 	}
 	return stints
 }
@@ -184,14 +212,15 @@ func inCells(p Period, stints []stint) (cells []stint) {
 		for stints[0].Until <= from {
 			stints = stints[1:]
 		}
-		next := stint{Period{from, stints[0].Until / cell * cell}, stints[0].fraction, true}
+		next := stint{Period{from, stints[0].Until / cell * cell}, stints[0].rate, true}
 		if from%cell != 0 || next.Length() == 0 {
-			next.Until, next.fraction = min(from/cell*cell+cell, p.Until), 0
+			next.Until, next.rate = min(from/cell*cell+cell, p.Until), rate{}
 			for _, s := range stints {
 				if s.From >= next.Until {
 					break
 				}
-				next.fraction += s.fraction * float64(s.common(next.Period).Length()) / float64(next.Length())
+				part := float64(s.common(next.Period).Length()) / float64(next.Length())
+				next.fraction, next.doubt = next.fraction+s.fraction*part, next.doubt+s.doubt*part
 			}
 		}
 		cells = append(cells, next)
@@ -236,11 +265,11 @@ func commonSlack(slack uint32) uint32 {
 	return common
 }
 
-// partOf returns the part of an answer's region that the question lacks, and the fraction that the run pays there.
+// partOf returns the part of an answer's region that the question lacks, and what the run pays there.
 // It returns false if there is none, as for an answer to a question that has been withdrawn.
-func (q *question) partOf(said Region) (own Region, fraction float64, ok bool) {
+func (q *question) partOf(said Region) (own Region, paying rate, ok bool) {
 	if q.portions == nil {
-		return said, 1, q.missing.covers(said)
+		return said, wholeNode, q.missing.covers(said)
 	}
 	for _, p := range q.portions {
 		if !p.Overlaps(said.Period) {
@@ -249,11 +278,11 @@ func (q *question) partOf(said Region) (own Region, fraction float64, ok bool) {
 		for _, m := range q.missing {
 			own = said.common(m).common(Region{p.nodes, p.Period})
 			if !own.empty() && (regions{{own.Nodes, p.asked(own.Period)}}).covers(said) {
-				return own, p.fraction, true
+				return own, p.rate, true
 			}
 		}
 	}
-	return Region{}, 0, false
+	return Region{}, rate{}, false
 }
 
 // payment is what a run gets of the answers for some nodes, in periods that follow each other. It is rounded only at the end, since a job with one core of 512 has about two joules of each cell.
@@ -264,9 +293,9 @@ type payment struct {
 	draws            [len(wire.Tally{}.Draws)]float64 // times the milliseconds of each period
 }
 
-// add takes the run's own part of the next answer, and the fraction that it paid then.
-func (p *payment) add(b *Book, said *wire.Answer, circuits []Hold, own Region, fraction float64) {
-	part, t := float64(own.Length())/float64(said.Until-said.From), said.Tally
+// add takes the run's own part of the next answer, and what it paid then.
+func (p *payment) add(b *Book, said *wire.Answer, circuits []Hold, own Region, paying rate) {
+	part, fraction, t := float64(own.Length())/float64(said.Until-said.From), paying.fraction, said.Tally
 	p.Region, p.known = Region{own.Nodes, p.covering(own.Period)}, append(p.known, circuits...)
 	if said.AtMaximum > 0 && b.Format6 {
 		p.known = append(p.known, Hold{Code: cause.JobMax, Name: said.Maximum.String(), NodeMillis: times(said.AtMaximum, part)})
@@ -279,7 +308,7 @@ func (p *payment) add(b *Book, said *wire.Answer, circuits []Hold, own Region, f
 		t.Throttled[i] = times(millis, part)
 	}
 	if t.Millis = times(t.Millis, part); fraction < 1 {
-		p.shared += t.Millis
+		p.shared, p.doubted = p.shared+t.Millis, p.doubted+times(t.Millis, paying.doubt)
 	}
 	p.tally.Join(&t)
 }
@@ -311,8 +340,7 @@ func (q *question) joinPortions() {
 	sum, heard := answer{Region: Region{Period: Period{q.From, q.Until}}}, int64(0)
 	for _, a := range q.answers {
 		scaleDraws(&a.tally, float64(a.Length())/float64(sum.Length()))
-		sum.tally.Join(&a.tally)
-		sum.Nodes, sum.known, sum.shared = sum.Nodes.Union(a.Nodes), append(sum.known, a.known...), sum.shared+a.shared
+		sum.join(&a, &a.tally)
 		heard += int64(a.Nodes.Size()) * a.Length()
 	}
 	if heard == int64(sum.Nodes.Size())*sum.Length() {

@@ -52,6 +52,9 @@ type Record struct {
 	// Shared is the part of Measured in which it divided its nodes' energy with other jobs.
 	Shared int64 `cbor:"35,keyasint,omitzero" format:"6"`
 
+	// Doubted is as in Measurement. Measured has that time, and so has the gap.
+	Doubted int64 `cbor:"38,keyasint,omitzero" format:"7"`
+
 	// FirstEnded is the end in the run's first record, if a correction has moved it.
 	FirstEnded int64 `cbor:"28,keyasint,omitzero" format:"6"`
 
@@ -126,6 +129,12 @@ func (r *Record) Charge(m Measurement) {
 	r.Peak = max(m.Peak, r.Mean())
 }
 
+// doubt adds some of the shared time to the gap.
+func (r *Record) doubt(nodeMillis int64) {
+	nodeMillis = max(min(nodeMillis, r.Shared-r.Doubted), 0)
+	r.Doubted, r.Sums.Gap = r.Doubted+nodeMillis, r.Sums.Gap+nodeMillis
+}
+
 // Sums add up over runs.
 type Sums struct {
 	_                struct{} `cbor:",toarray"`
@@ -133,7 +142,7 @@ type Sums struct {
 	Joules, Withheld int64
 
 	// These are node-milliseconds: all that the jobs had, those that nobody measured, and those throttled.
-	// Gap also has those by which a job may have outlasted a guessed end, and Had does not.
+	// Gap also has those by which a job may have outlasted a guessed end, and Had does not. And it has Record.Doubted.
 	Had, Gap, Throttled int64
 }
 

@@ -306,10 +306,12 @@ func (r *Run) thin(now int64, seams []int64) {
 func (r *Run) record(p Period) Record {
 	record := Record{Label: r.Label, Succeeds: r.Succeeds, Ended: r.Ended, EndGuessed: r.EndGuessed, Nodes: r.MostNodes, Lasted: r.common(p).Length()}
 	record.Sums.Had = r.nodeMillis(p)
-	if record.Charge(r.measured(p, r.paidUntil())); r.EndGuessed && p.From <= r.From {
+	sum := r.measured(p, r.paidUntil())
+	if record.Charge(sum); r.EndGuessed && p.From <= r.From {
 		record.Sums.Gap += r.afterGuessedEnd()
 	}
 	record.Unwitnessed = r.unwitnessed(p, &record)
+	record.doubt(sum.Doubted)
 	return record
 }
 

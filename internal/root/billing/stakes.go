@@ -124,7 +124,7 @@ func sameStakes(a, b []Stake) bool {
 	return slices.EqualFunc(a, b, func(a, b Stake) bool { return a.GPUs == b.GPUs && a.CPUs == b.CPUs && slices.Equal(a.Nodes, b.Nodes) })
 }
 
-// stakesIn yields the parts of a region in which the run has a stake, if it ran there. It has none while nobody knows if it ran.
+// stakesIn yields the parts of a region in which the run has a stake, if it ran there.
 func (r *Run) stakesIn(region Region) iter.Seq2[Region, Stake] {
 	return func(yield func(Region, Stake) bool) {
 		if stake, even := r.evenStake(); even && region.From >= r.From {
@@ -141,10 +141,8 @@ func (r *Run) stakesIn(region Region) iter.Seq2[Region, Stake] {
 					staked.Nodes = rest.Nodes.Common(named)
 				}
 				rest.Nodes = rest.Nodes.Without(staked.Nodes)
-				for _, part := range (regions{staked}).without(Region{staked.Nodes, r.Undated}) {
-					if !part.empty() && !yield(part, s.Stakes[i]) {
-						return
-					}
+				if !staked.empty() && !yield(staked, s.Stakes[i]) {
+					return
 				}
 			}
 		}
@@ -153,7 +151,7 @@ func (r *Run) stakesIn(region Region) iter.Seq2[Region, Stake] {
 
 // evenStake returns the run's stake, if that is the same on all its nodes at all times. Most runs have one, and it saves most of the work on a node with hundreds.
 func (r *Run) evenStake() (_ Stake, even bool) {
-	if len(r.Stakings) != 1 || len(r.Stakings[0].Stakes) != 1 || r.Stakings[0].From > r.From || r.Undated.Length() > 0 {
+	if len(r.Stakings) != 1 || len(r.Stakings[0].Stakes) != 1 || r.Stakings[0].From > r.From {
 		return Stake{}, false
 	}
 	stake := r.Stakings[0].Stakes[0]

@@ -234,7 +234,7 @@ func TestASharerDoesNotPayForTimeInWhichItsNeighbourMayHaveRun(t *testing.T) {
 	w.pass(20_000)
 	w.entry(func() { w.book.SetUndated(w.book.Find(old), w.date()-8000, w.date()) })
 	w.endAll(old, stays)
-	w.wantBill(stays, 18_000/4, 20_000, 8000)
+	w.wantBill(stays, 30_000/4, 20_000, 8000*3/4)
 }
 
 func TestAKeptRecordEndsARevivedRunsHoldOnItsShare(t *testing.T) {
