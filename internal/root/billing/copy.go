@@ -42,7 +42,7 @@ func (r *Run) withCopy(kept Slice, counted Measurement, paidUntil, had int64) Me
 	if undated := r.stayed(r.Undated).nodeMillis(kept.Period); undated > 0 && kept.Millis > r.stayed(kept.Period).nodeMillis(kept.Period)-undated {
 		return counted // it has time that has since been put in doubt
 	}
-	sum := kept.Measurement
+	sum := r.amend(kept)
 	if kept.Until > r.Until {
 		within := had
 		if r.Outranked { // its gap may then be anywhere, and not only in its last moments

@@ -90,6 +90,9 @@ func (b *Book) Apply(e *Entry) {
 		if b.gainsListBy(&i) {
 			b.takeList(&i)
 		}
+		if b.gainsFiledBy(&i) {
+			b.Find(i.Key).Filed = b.filed(&i)
+		}
 	}
 	b.cutEnded()
 	for _, serial := range e.Save {

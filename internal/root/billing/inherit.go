@@ -58,12 +58,18 @@ func (b *Book) Bequest(r *Run) Inheritance {
 
 // Lacked returns those of some inheritances that are news.
 func (b *Book) Lacked(all []Inheritance) []Inheritance {
-	return slices.DeleteFunc(slices.Clone(all), func(i Inheritance) bool { return !b.gainsBy(&i) && !b.gainsListBy(&i) })
+	return slices.DeleteFunc(slices.Clone(all), func(i Inheritance) bool { return !b.lacks(&i) })
+}
+
+func (b *Book) lacks(i *Inheritance) bool {
+	return b.gainsBy(i) || b.gainsListBy(i) || b.gainsFiledBy(i)
 }
 
 // gainsBy reports whether an inheritance is news. Each root has its own, and the one with the most time measured is kept.
 func (b *Book) gainsBy(i *Inheritance) bool {
 	switch r := b.Find(i.Key); {
+	case r == nil && b.uncutFor(i) != nil:
+		return b.uncutFor(i).Revival.Vouched < b.timeOf(i.Started)
 	case r.wasGuessedIn(i):
 		return r.Saved == nil || r.Saved.First() > i.First()
 	case i.Number != 0:
@@ -88,18 +94,18 @@ func (b *Book) gainsByRecord(r *Run, kept *Inheritance) bool {
 	if r == nil {
 		return b.mayReopen(kept) || b.doubleOf(kept) != nil
 	}
-	return b.fillsGap(r, &kept.Record) || b.shortens(r, &kept.Record) || b.freesShare(r, &kept.Record)
+	return b.fillsGap(r, &kept.Record) || b.shortens(r, &kept.Record) || b.freesShare(r, &kept.Record) || b.outdates(r, kept)
 }
 
 func (b *Book) isVouchedFor(r *Run, i *Inheritance) bool {
 	return r.InDoubt() && (i.Epoch == r.Revival.Epoch || b.Format5 && i.Epoch > r.Revival.Epoch) && r.Revival.Vouched < min(r.From+i.Lasted, r.Revival.Lost.Until)
 }
 
-// shortens reports whether a scheduler has dated a run's end before that of its kept record, or has taken nodes from it. If the agents no
-// longer know the rest, and more measured time would be lost than was wrongly charged, the kept record stands.
+// shortens reports whether a scheduler has dated a run's end before that of its kept record, or has taken nodes from it. Before format 7,
+// the kept record stands if the agents no longer know the rest, and more measured time would be lost than was wrongly charged.
 func (b *Book) shortens(r *Run, kept *Record) bool {
 	again := r.Saved
-	if !b.Format5 || again == nil || r.Stale != 0 || again.EndGuessed || again.First() <= kept.First() || kept.Afterwards != nil {
+	if !b.Format5 || again == nil || r.Stale != 0 || again.EndGuessed || again.First() <= kept.First() || kept.Afterwards != nil && !b.Format7 {
 		return false
 	}
 	wrong := kept.Sums.Had - again.Sums.Had
@@ -108,7 +114,7 @@ func (b *Book) shortens(r *Run, kept *Record) bool {
 	if wrong > nodes*(max(earlier, 0)+DateSlack) && r.Resized < b.LastLost.Until { // the book has only lost the run's growth
 		return false
 	}
-	return (earlier > DateSlack || wrong > nodes*DateSlack) && lost <= wrong
+	return (earlier > DateSlack || wrong > nodes*DateSlack) && (lost <= wrong || b.Format7)
 }
 
 // fillsGap reports whether a run has been recorded again, as a kept record has it but with more time measured. If it ran
@@ -135,6 +141,8 @@ func (b *Book) inherit(i *Inheritance) {
 		i = i.asMeasured()
 	}
 	switch r := b.Find(i.Key); {
+	case r == nil && b.uncutFor(i) != nil:
+		b.vouch(b.uncutFor(i), b.timeOf(i.Started))
 	case r.wasGuessedIn(i):
 		b.adopt(r, *i)
 	case i.Number != 0 && r == nil && b.doubleOf(i) != nil:
@@ -145,7 +153,9 @@ func (b *Book) inherit(i *Inheritance) {
 	case i.Number != 0 && b.freesShare(r, &i.Record):
 		b.freeShare(r, &i.Record)
 	case i.Number != 0:
-		r.Saved = new(i.Record)
+		if r.Saved = new(i.Record); b.Format7 && i.Measured >= r.Copy.Millis && i.Sums.Had <= r.nodeMillis(r.Period)+int64(i.Nodes)*DateSlack {
+			r.Copy = Slice{b.filed(i), i.measurement()}
+		}
 		b.keepSum(r, i)
 		b.note(r)
 		b.save(r)

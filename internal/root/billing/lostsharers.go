@@ -85,7 +85,13 @@ func (b *Book) recordWithDoubts(r *Run) Record {
 	return record
 }
 
-// reviewShares follows a list. It has the records saved again whose doubts about their neighbours have ended.
+// Review follows a scheduler's list, or its dates.
+func (b *Book) Review() {
+	b.reviewKeptSums()
+	b.reviewShares()
+}
+
+// reviewShares has the records saved again whose doubts about their neighbours have ended.
 func (b *Book) reviewShares() {
 	if !b.Format7 || b.LastLost.Until == 0 {
 		return

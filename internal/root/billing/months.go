@@ -42,8 +42,8 @@ func (b *Book) Spans(r *Run, date int64) bool {
 
 // MayCut reports whether a run spans a date, and can be cut there now with no loss.
 //
-// One that a recovery has left in doubt must wait until it is known to have run on, or ends. If the job has another run from that
-// date, the lost log had made the cut, and the records that were kept stand. A sum spans a month's end only after an upgrade or a step of the clocks.
+// One that a recovery has left in doubt must wait until it is known to have run until then, or ends. If the job has another
+// run from that date, a file has brought it, and the records that were kept stand. A sum spans a month's end only after an upgrade or a step of the clocks.
 func (b *Book) MayCut(r *Run, date int64) bool {
 	if !b.Format7 {
 		return b.mayCutInFormat6(r, date)
@@ -53,8 +53,18 @@ func (b *Book) MayCut(r *Run, date int64) bool {
 	}
 	at, next := b.timeIn(r, date), b.Find(Key{r.ID, date})
 	spans := func(s Slice) bool { return s.Millis > 0 && s.From < at && s.Until > at+latestCut }
-	return (r.Ended != 0 || !r.InDoubt()) && b.Converted <= at && !slices.ContainsFunc(r.Slices, spans) &&
+	return (r.Ended != 0 || !r.InDoubt() || r.Revival.Vouched >= at) && b.Converted <= at && !slices.ContainsFunc(r.Slices, spans) &&
 		(next == nil || next.Length() == 0 && !next.EndGuessed)
+}
+
+// uncutFor returns the run from which the lost log had cut an inheritance's at a month's end, if that has yet to be cut again. The inheritance waits for that.
+func (b *Book) uncutFor(i *Inheritance) *Run {
+	for _, r := range b.byID[i.ID] {
+		if b.Format7 && r.Ended == 0 && r.Revival != nil && IsMonthsEnd(i.Started) && b.Spans(r, i.Started) {
+			return r
+		}
+	}
+	return nil
 }
 
 // cutEnded cuts each ended run that the entry has changed, if it spans the last month's end. It cuts at no earlier one: after

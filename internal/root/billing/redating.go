@@ -27,8 +27,20 @@ func (r *Run) unfold() {
 // mayReopen reports whether a date could still correct a kept record that the book lacks.
 func (b *Book) mayReopen(kept *Inheritance) bool {
 	ended := b.timeOf(kept.Started) + kept.Lasted
+	if b.Format7 {
+		isRecent := ended > max(b.earliestKnown(), b.LastLost.Until-Memory.Milliseconds()) && ended <= b.LastLost.Until
+		return isRecent && len(kept.On) > 0 && b.weight < usualWeight
+	}
 	isRecent := ended > max(b.LastLost.From, b.ForgottenUntil, b.LastLost.Until-Memory.Milliseconds()) && ended < b.LastLost.Until
 	return b.Format5 && isRecent && kept.isPlain() && b.weight < usualWeight
+}
+
+// earliestKnown returns what KnownSince becomes once the book has all that the files have kept.
+func (b *Book) earliestKnown() int64 {
+	if b.Format7 {
+		return max(b.KnownBefore, b.ForgottenUntil, b.Converted)
+	}
+	return max(b.LastLost.From, b.ForgottenUntil, b.Converted)
 }
 
 // doubleOf returns a run that dates have added, all as a gap, mostly where a kept record of its job already is. The book lacks that record.
@@ -46,8 +58,13 @@ func (b *Book) doubleOf(kept *Inheritance) *Run {
 // reopen puts a kept record's run back into the book, as it was saved.
 func (b *Book) reopen(r *Run, kept *Inheritance) {
 	b.revive(r, kept)
-	r.Revival.Fate, r.Ended, r.EndGuessed = RanOn, kept.Ended, false
-	r.Owed, r.Saved, r.Stale = nil, new(kept.Record), 0
+	r.Ended, r.EndGuessed, r.Owed, r.Saved, r.Stale = kept.Ended, kept.EndGuessed, nil, new(kept.Record), 0
+	if r.Saved.Afterwards = nil; kept.EndGuessed {
+		after := kept.Sums.Gap - kept.Doubted - (kept.Sums.Had - kept.Measured)
+		r.Revival.Cleared, r.Revival.Unlisted = r.Until+after/int64(kept.On.Size()), false
+	} else {
+		r.Revival.Fate = RanOn
+	}
 	b.keepSum(r, kept)
 }
 
@@ -70,7 +87,7 @@ func (b *Book) knownSince(unrecorded int64) int64 {
 	if !b.Format5 || unrecorded == 0 || b.KnownSince > b.LastLost.Until {
 		return b.KnownSince
 	}
-	return min(b.KnownSince, max(b.timeOf(unrecorded), b.LastLost.From, b.ForgottenUntil, b.Converted))
+	return min(b.KnownSince, max(b.timeOf(unrecorded), b.earliestKnown()))
 }
 
 // Unrecorded takes two dates between which no root's file has any record.
@@ -83,7 +100,7 @@ func (c *Collector) Unrecorded(from, until int64) {
 // UnrecordedAfter takes all that the roots' files have from before the last recovery. No job has paid for the time
 // since, even if roots ran then: they may have refused its scheduler. The book itself answers for what it has taken in.
 func (c *Collector) UnrecordedAfter(kept []Record) {
-	b, newest := c.book, c.book.LastLost.From
+	b, newest := c.book, c.book.earliestKnown()
 	for i := range kept {
 		if r := b.Find(kept[i].Key); r == nil || !b.answersFor(r, &kept[i]) {
 			newest = max(newest, b.timeOf(kept[i].Started)+kept[i].Lasted)
@@ -94,6 +111,10 @@ func (c *Collector) UnrecordedAfter(kept []Record) {
 
 // answersFor reports whether the book knows where a record or a copy of one of its runs has paid; see keptByOthers.
 func (b *Book) answersFor(r *Run, kept *Record) bool {
+	if b.Format7 {
+		isOwn := r.Saved != nil && r.Saved.First() == kept.First() && r.CopiedAt == 0
+		return isOwn || r.isFiled() && (r.CopiedAt == 0 && r.Members == kept.Members || r.CopiedAt != 0 && r.allNodes().Size() >= kept.Nodes) || kept.Sums.Had == 0
+	}
 	_, known := r.copied()
 	return r.Kept != nil || kept.Ended == 0 && (r.CopiedAt <= r.From || known && b.Format6)
 }

@@ -54,6 +54,12 @@ func (b *Book) Recover(epoch uint64, kept, listed int64) {
 		b.LastList = min(b.timeOf(listed), kept)
 	}
 	before := b.LastRecord >> 32
+	if b.Format7 {
+		b.KnownBefore, b.LastKeptRun = b.KnownSince, b.LastRun
+		for _, r := range b.bySerial {
+			r.Filed = Period{}
+		}
+	}
 	b.LastRecord, b.KnownSince, b.InDoubt = epoch<<32, b.Now, true
 	b.LastLost, b.Paused, b.ForgotRevived = Period{kept, b.Now}, 0, false
 	b.closePage() // a file that was kept may have the rest of its hour
@@ -107,7 +113,7 @@ func (b *Book) ConfirmAll() {
 	if b.Format5 {
 		b.Listed = b.Now
 	}
-	defer b.reviewShares()
+	defer b.Review()
 	if !b.InDoubt {
 		return
 	}

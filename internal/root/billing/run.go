@@ -81,6 +81,10 @@ type Run struct {
 	Kept  *keptSum `cbor:",omitempty" format:"5"` // the record from before a recovery that it corrects
 	Share *share   `cbor:",omitempty" format:"5"` // of that, or of the one that dates have cut it from
 
+	// Filed is the time for which the log that the last recovery lost took it to last, if a file has said so.
+	Filed    Period   `cbor:",omitzero" format:"7"`
+	Outdated outdated `cbor:",omitzero" format:"7"`
+
 	Aside []asideSum `cbor:",omitempty" format:"5"` // what was counted after its guessed end
 
 	Outlasted []recovery `cbor:",omitempty"` // those before that of Revival, the oldest first
@@ -335,7 +339,7 @@ func (r *Run) measured(p Period, paidUntil int64) (sum Measurement) {
 	had := r.nodeMillis(p)
 	endedBeforeCopy := r.Until < r.CopiedAt-r.Length()/slackPart // nobody can divide that sum, so the run is a gap
 	if !endedBeforeCopy && r.CopiedAt <= paidUntil {
-		sum.add(r.Inherited.AtMost(had - sum.Millis))
+		sum.add(r.amend(Slice{Period{r.From, r.CopiedAt}, r.Inherited}).AtMost(had - sum.Millis))
 	}
 	sum = r.withCopy(r.Listed, r.withCopy(r.Copy, sum, paidUntil, had), paidUntil, had)
 	return r.withShare(sum, paidUntil, had)

@@ -9,10 +9,12 @@ import (
 // Dates may shorten a record that a recovery kept, or cut it into several runs. Its nodes are then asked again, but may have forgotten.
 // This file gives each of those runs a share of the record to fall back on.
 
-// keptSum is a kept record with no gap, as it was before any date.
+// keptSum is a kept record as it was before any date.
 type keptSum struct {
 	Sum Slice
 	On  ranges.Set
+
+	Lacks int64 `cbor:",omitempty" format:"7"` // the node-milliseconds of its gap, unless it is plain
 }
 
 // share is one run's part of a keptSum.
@@ -29,10 +31,14 @@ func (i *Inheritance) isPlain() bool {
 
 // keepSum comes when a run begins to correct a kept record.
 func (b *Book) keepSum(r *Run, kept *Inheritance) {
-	if from := b.timeOf(kept.Started); b.Format5 && r.Kept == nil && kept.isPlain() {
-		r.Kept = &keptSum{Slice{Period{from, from + kept.Lasted}, kept.measurement()}, kept.On}
-		b.redated = append(b.redated, r.ID)
+	if !b.Format5 || r.Kept != nil || !kept.isPlain() && (!b.Format7 || kept.Measured == 0 || len(kept.On) == 0) {
+		return
 	}
+	from := b.timeOf(kept.Started)
+	if r.Kept = (&keptSum{Sum: Slice{Period{from, from + kept.Lasted}, kept.measurement()}, On: kept.On}); !kept.isPlain() {
+		r.Kept.Lacks = kept.Sums.Had - kept.Measured
+	}
+	b.redated = append(b.redated, r.ID)
 }
 
 // shareKeptSums takes all of a job's runs.
@@ -52,15 +58,15 @@ func (b *Book) shareOut(kept *keptSum, runs []*Run) {
 	if len(runs) == 1 && runs[0].Inherited.Millis == kept.Sum.Millis && runs[0].Period == kept.Sum.Period { // no date has touched it
 		return
 	}
-	doubt := float64(max(kept.Sum.Millis-left, 0)) / float64(max(left, 1))
-	sure := kept.Sum.surelyWithin(left, float64(kept.Sum.Millis)/float64(kept.Sum.Length()))
+	doubt := float64(max(kept.Sum.Millis+kept.Lacks-left, 0)) / float64(max(left, 1))
+	sure := kept.Sum.surelyWithin(left-kept.Lacks, float64(kept.Sum.Millis)/float64(kept.Sum.Length()))
 	for _, r := range runs {
 		had := kept.nodeMillisOf(r)
 		if had == 0 {
 			continue
 		}
 		s := share{Sum: Slice{r.common(kept.Sum.Period), sure.AtMost(int64(float64(had) * (float64(sure.Millis) / float64(left))))}, Doubt: int64(doubt * float64(had))}
-		if kept.Sum.Millis >= int64(kept.On.Size())*(kept.Sum.Length()-DateSlack) { // or it did not always have them all
+		if kept.Sum.Shared == 0 && kept.Sum.Millis >= int64(kept.On.Size())*(kept.Sum.Length()-DateSlack) { // or it did not always have them all
 			s.Alone = kept.On
 		}
 		if reflect.DeepEqual(&s, r.Share) {
@@ -103,15 +109,15 @@ func (r *Run) unknownOn(nodes ranges.Set) regions {
 	return unknown.without(Region{r.Share.Alone, r.Share.Sum.Period})
 }
 
-// keptByOthers returns where other jobs' reopened records and copies have paid near a region of a run that was added since the recovery. Revived runs have Revival.Taken.
+// keptByOthers returns where other jobs' reopened records and copies have paid near a region of a run that was added since the recovery. Runs that need witnesses have Revival.Taken.
 func (c *Collector) keptByOthers(r *Run, region Region) (paid regions) {
-	if r.Revival != nil || region.From >= c.book.LastLost.Until {
+	if r.Revival != nil && r.Tag != 0 || region.From >= c.book.LastLost.Until {
 		return nil
 	}
 	near, _ := c.book.index.near(region) // if they are not known, the run is not charged
 	for _, other := range near {
 		switch first := other.Stays[0]; {
-		case other.ID == r.ID || first.Folded == 0:
+		case other.ID == r.ID || first.Folded == 0 || c.book.Format7 && r.mayShareWith(other):
 		case other.Kept != nil:
 			paid = append(paid, Region{other.Kept.On, first.Period})
 		case other.CopiedAt != 0 && len(other.Stays) > 1:

@@ -24,7 +24,7 @@ func (b *Book) LostSince() int64 {
 // It also has that record corrected, if the book has measured more of its run.
 func (c *Collector) Yield(kept *Record, nodes ranges.Set) {
 	b := c.book
-	if i := (Inheritance{Record: *kept, On: nodes}); kept.Number != 0 && b.gainsBy(&i) {
+	if i := (Inheritance{Record: *kept, On: nodes}); kept.Number != 0 && b.lacks(&i) {
 		c.inherited = append(c.inherited, i)
 	}
 	if kept.Measured == 0 || kept.Ended != 0 && kept.Number <= b.Forgotten { // the log that was kept had that one
@@ -42,6 +42,9 @@ func (c *Collector) Yield(kept *Record, nodes ranges.Set) {
 	neighbours, _ := c.neighbours(known, region)
 	paidForAll := kept.Ended != 0 && (kept.Measured >= int64(nodes.Size())*kept.Lasted || kept.Shared > 0) // or for its share
 	for _, r := range neighbours {
+		if known != nil && b.Format7 && r.mayShareWith(known) { // each pays its share
+			continue
+		}
 		if r.Revival != nil && (rival.outranks(kept.Priority, r, r.Priority) || paidForAll && rival != known && r.ID != kept.ID) && !r.taken().covers(region) {
 			c.yielding = append(c.yielding, Recount{Run: r.Serial, Period: region.Period, Taken: nodes})
 		}

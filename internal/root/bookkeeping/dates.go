@@ -64,7 +64,9 @@ func (d *Dater) DateRuns(lines []Line, dates *Dates, last *LastList) {
 		t = nil
 	}
 	d.dateShares(lines, dates, period)
-	d.dateUnsure(lines, dates, period)
+	if d.dateUnsure(lines, dates, period); d.Book.LastLost.Until != 0 {
+		d.correct(d.Book.Review)
+	}
 	if d.Format5 {
 		last.noteDated(lines, period)
 	}

@@ -11,7 +11,7 @@ import (
 // These checks are made once a billing seed's faults are over, and its corrections have been saved.
 
 // checkSharing works out from the records' dates alone which run each node counted for, and holds each bill to that. So no joule is
-// billed twice. And all of that time must be measured, unless one of the run's agents has stopped or a restore has lost the log of some of its time.
+// billed twice. And unless one of the run's agents has stopped, all of that time must be measured but what a restore has lost the log of.
 func (b *billingRun) checkSharing() {
 	for _, r := range b.read {
 		job := b.jobOf(r.ID)
@@ -23,10 +23,10 @@ func (b *billingRun) checkSharing() {
 		for _, node := range job.Nodes {
 			for _, p := range b.countedFor(r, node) {
 				own, drawn = own+p.Length(), drawn+b.joules([]int{node}, p.From, p.Until)
-				unknown += billing.Period{From: max(p.From, b.undatedEnd(r).From), Until: min(p.Until, b.undatedEnd(r).Until)}.Length()
+				unknown += billing.Period{From: max(p.From, b.undatedEnd(r).From), Until: min(p.Until, b.undatedEnd(r).Until)}.Length() + b.lostOf(p)
 			}
 		}
-		unwatched := b.lost.Overlaps(billing.Period{From: r.Started, Until: r.Ended}) || slices.ContainsFunc(job.Nodes, func(node int) bool { return b.stopped[node-1] })
+		unwatched := slices.ContainsFunc(job.Nodes, func(node int) bool { return b.stopped[node-1] })
 		switch rounding := int64(r.Nodes) * (2 + r.Lasted/1000); {
 		case r.Measured > own+rounding || float64(r.Sums.Joules) > drawn+b.tolerance(job, r):
 			b.t.Errorf("a run had %d node-ms and %.0f J to itself, and the record %+v", own, drawn, r)

@@ -17,9 +17,6 @@ const firstSeedOfBooks = 980_000_000
 type books struct {
 	dates, hasShares bool                     // it dates all runs after each list, and gives each job a share
 	shares           map[string][]state.Share // by job
-	filesLost        bool                     // in a restore
-	backedUp         map[string]bool          // the jobs that the log had had by the backup
-	unheard          map[string]bool          // the jobs that had started by a restore, and that no log had
 }
 
 // drawBooks may also have a month end during the day. It comes before anything starts.
@@ -27,7 +24,6 @@ func (b *billingRun) drawBooks(seed uint64) {
 	if seed >= firstSeedOfManyRestores && seed < firstSeedOfBooks || twistsOf(seed).step {
 		return
 	}
-	b.unheard = map[string]bool{}
 	rng := rand.New(rand.NewPCG(seed, 1))
 	if b.dates = rng.IntN(4) > 0; b.dates {
 		b.hasShares = twistsOf(seed).guests && rng.IntN(3) > 0
@@ -87,30 +83,20 @@ func (b *billingRun) checkAgainstSchedule() {
 			ran := billing.Period{From: max(p.From, b.dateOf(job.Start)), Until: min(p.Until, b.dateOf(endOf(job)))}
 			owed, sheet := b.owedBy(job, ran), b.scenario.Machine.Sheet(job.Nodes[0])
 			allowed := (0.01 + sheet.Bias) * max(owed, 100*sheet.Sample.Seconds()*float64(sheet.Max)*float64(len(job.Nodes)))
-			mayLack, mayTake := b.isUnrecorded(job), slices.ContainsFunc(b.sharersOf(job), b.isUnrecorded)
-			watched := b.lost == billing.Period{} && !slices.ContainsFunc(job.Nodes, func(node int) bool { return b.stopped[node-1] })
-			if b.shares != nil && watched && paid.Gap > paid.Had/50+2*int64(len(job.Nodes)) { // as checkSharing demands without shares
+			watched := !slices.ContainsFunc(job.Nodes, func(node int) bool { return b.stopped[node-1] })
+			if nodes := int64(len(job.Nodes)); b.shares != nil && watched && paid.Gap > paid.Had/50+nodes*(2+b.lostOf(ran)) { // as checkSharing demands without shares
 				b.t.Errorf("nothing explains the gap of %s in %v: %+v", job.ID, ran, paid)
 			}
-			if joules := float64(paid.Joules); !mayTake && joules > owed+allowed || !mayLack && joules+float64(paid.Gap)*float64(sheet.Max)/1000 < owed-allowed {
+			if joules := float64(paid.Joules); joules > owed+allowed || joules+float64(paid.Gap)*float64(sheet.Max)/1000 < owed-allowed {
 				b.t.Errorf("%s owes %.0f J for %v, and pays %+v", job.ID, owed, ran, paid)
 			}
 		}
 	}
 }
 
-func (b *billingRun) noteRestore(filesKept bool) {
-	b.filesLost = b.filesLost || !filesKept
-	for _, job := range b.jobs {
-		if b.dates && job.Start <= b.now.Sub(b.zero) && !b.started[job.ID] && b.lost.Until < b.dateOf(job.Start) {
-			b.unheard[job.ID] = true
-		}
-	}
-}
-
-// isUnrecorded reports whether a restore has left nothing of a job's start. Dates cannot add it, since other jobs' records may have that time.
-func (b *billingRun) isUnrecorded(job scenario.Job) bool {
-	return b.unheard[job.ID] || b.filesLost && !b.backedUp[job.ID] && b.dateOf(job.Start) < b.lost.Until
+// lostOf returns how many of a period's milliseconds lie between a backup and its last restore.
+func (b *billingRun) lostOf(p billing.Period) int64 {
+	return billing.Period{From: max(p.From, b.lost.From), Until: min(p.Until, b.lost.Until)}.Length()
 }
 
 func (b *billingRun) sharersOf(job scenario.Job) []scenario.Job {

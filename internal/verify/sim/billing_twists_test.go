@@ -3,7 +3,6 @@ package sim
 import (
 	"bytes"
 	"cmp"
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -115,7 +114,6 @@ func (b *billingRun) planRestores(at time.Duration, all ...restoring) {
 	backUp := func() bool {
 		_, answered := b.readBills()
 		records, snapshot, b.lost.From = nil, b.log.state.Snapshot(), b.log.state.Book().Now
-		b.backedUp = maps.Clone(b.started)
 		for cursor, more := (joblog.Cursor{}), answered; more; {
 			batch, rest, err := b.clerks[b.log.leader].Export(&cursor)
 			if more, answered = rest, err == nil; answered {
@@ -150,7 +148,6 @@ func (b *billingRun) restoreFrom(snapshot, records []byte, kept bool) {
 	b.note("a backup is restored, and the files are kept is %v", kept)
 	b.genesis.Backup, b.genesis.Cap, b.genesis.Epoch = snapshot, cmp.Or(b.log.state.Cap, b.genesis.Cap), max(uint64(b.wallTime().Unix()), b.genesis.Epoch+1)
 	b.after(0, func() { b.once(func() bool { return b.log.state.Epoch == b.genesis.Epoch }, b.endLostTime) })
-	b.noteRestore(kept)
 	if clear(b.started); !kept {
 		clear(b.read)
 	}

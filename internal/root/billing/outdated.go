@@ -1,0 +1,122 @@
+package billing
+
+import "slices"
+
+// A sum that a file has kept was counted beside the neighbours that the lost log knew of. Dates may show that one of those
+// had ended, or that there was another. Nobody can divide the sum, so it gets a gap for that time, and the nodes are asked again.
+
+// outdated says where a run's kept sums were counted beside the wrong neighbours.
+type outdated struct {
+	Short regions `cbor:",omitempty"` // one had ended, so the run may owe more
+	Over  regions `cbor:",omitempty"` // there was one more, so it may owe less
+}
+
+// filed returns the time for which the lost log took the run to last.
+func (b *Book) filed(i *Inheritance) Period {
+	from := b.timeOf(i.Started)
+	if i.Number == 0 {
+		return Period{from, Forever}
+	}
+	return Period{from, from + max(i.Lasted, 1)}
+}
+
+// gainsFiledBy reports whether an inheritance is news for Run.Filed. A record knows better than a copy.
+func (b *Book) gainsFiledBy(i *Inheritance) bool {
+	r, epoch := b.Find(i.Key), max(i.Epoch, i.Number>>32)
+	if !b.Format7 || r == nil || epoch == 0 || epoch == b.LastRecord>>32 || r.Saved != nil && r.Saved.Number == i.Number && r.Revival == nil {
+		return false
+	}
+	return r.Filed == Period{} || i.Number != 0 && r.Filed != b.filed(i)
+}
+
+// reviewKeptSums follows a scheduler's list or its dates.
+func (b *Book) reviewKeptSums() {
+	if !b.Format7 || !b.Inheriting() {
+		return
+	}
+	runs := b.runs()
+	if !slices.ContainsFunc(runs, (*Run).isFiled) {
+		return
+	}
+	for _, r := range runs {
+		b.outdate(r, b.goneEarlier(r), func(o *outdated) *regions { return &o.Short })
+		b.outdate(r, b.unheardOf(r), func(o *outdated) *regions { return &o.Over })
+	}
+	for _, r := range runs {
+		if r.CopiedAt != 0 && !r.EndGuessed && r.Revival.Attested.Length() > 0 && r.Inherited.Millis > 0 && !r.amend(r.Copy).isSure(r.Copy.Millis) {
+			b.unlist(r)
+			r.unfold()
+			r.Closed = b.Now
+			b.list(r)
+			b.note(r)
+		}
+	}
+}
+
+func (r *Run) isFiled() bool { return r.Filed != Period{} }
+
+func (m Measurement) isSure(millis int64) bool { return m.Doubted == 0 && m.Millis == millis }
+
+// goneEarlier returns where the lost log had a run with a share after its true end.
+func (b *Book) goneEarlier(r *Run) regions {
+	if !r.isFiled() || r.Ended == 0 || r.EndGuessed || len(r.Stakings) == 0 {
+		return nil
+	}
+	gone := regions(nil).with(Region{r.lastNodes(), Period{r.Until, min(r.Filed.Until, b.LastLost.Until)}})
+	for _, other := range b.byID[r.ID] {
+		gone = gone.without(Region{r.lastNodes(), other.Period})
+	}
+	return gone
+}
+
+// unheardOf returns where dates have added a run before any that the lost log had of its job.
+func (b *Book) unheardOf(r *Run) regions {
+	if r.Revival != nil || r.isFiled() || r.From >= b.LastLost.Until || r.Serial <= b.LastKeptRun {
+		return nil
+	}
+	unheard := Period{max(r.From, r.UnknownBefore), b.LastLost.Until}
+	for _, other := range b.byID[r.ID] {
+		if other.isFiled() || other.Revival != nil {
+			unheard.Until = min(unheard.Until, other.From)
+		}
+	}
+	return r.stayed(unheard)
+}
+
+// outdate adds some of a run's regions to one list of each neighbour for whose kept sum they matter.
+func (b *Book) outdate(r *Run, changed regions, listOf func(*outdated) *regions) {
+	for _, region := range changed {
+		near, _ := b.index.near(region) // if they are not known, the run is not charged
+		for _, other := range near {
+			both := region.common(Region{other.allNodes(), other.Filed})
+			list, matters := listOf(&other.Outdated), r.mayShareWith(other) || r.everOutranks(other)
+			if other.ID == r.ID || both.empty() || !matters || list.covers(both) {
+				continue
+			}
+			if *list = list.without(both).with(both); len(*list) > maxTaken {
+				*list = regions{list.hull()}
+			}
+			b.note(other)
+		}
+	}
+}
+
+// amend returns what is still sure of one of the run's kept sums.
+func (r *Run) amend(kept Slice) Measurement {
+	sum := kept.Measurement
+	if over := r.Outdated.Over.nodeMillis(kept.Period); over > 0 {
+		sum = sum.surelyWithin(sum.Millis-over, float64(r.MostNodes))
+	}
+	sum.Doubted = min(sum.Doubted+r.Outdated.Short.nodeMillis(kept.Period), sum.Shared)
+	return sum
+}
+
+// outdates reports whether a run has ended as its kept record says, and that record is doubtful. So is any that a month's end has cut off, since its job may have ended unnoticed.
+func (b *Book) outdates(r *Run, kept *Inheritance) bool {
+	again := r.Saved
+	if !b.Format7 || again == nil || r.Stale != 0 || again.EndGuessed || again.First() <= kept.First() {
+		return false
+	}
+	sum, differs := Slice{b.filed(kept), kept.measurement()}, kept.Sums.Had-again.Sums.Had
+	return max(differs, -differs) <= int64(kept.Nodes)*DateSlack && (!r.amend(sum).isSure(sum.Millis) || IsMonthsEnd(kept.Ended))
+}
