@@ -383,7 +383,7 @@ func (b *Book) moveEnd(r *Run, at, date int64, guessed bool) {
 		r.setAside(at)
 	}
 	if r.endAt(at); guessed {
-		r.seekWitnesses()
+		b.seekWitnesses(r)
 	}
 	r.Ended, r.EndGuessed, r.Closed = date, guessed, b.Now
 	b.redated = append(b.redated, r.ID)

@@ -49,6 +49,7 @@ type Collector struct {
 	rota       rota
 	cells      cells
 	inherited  []Inheritance
+	kept       map[Key]*Inheritance // the records from before a recovery that stand in the place of their runs' own
 	yielding   []Recount
 	unrecorded int64      // for the entry that has the last inheritance
 	unsaved    []staleRun // in the order in which they became so
@@ -108,7 +109,7 @@ type answer struct {
 
 // NewCollector returns one for a root that has begun to lead.
 func NewCollector(book *Book, ask func(wire.Question)) *Collector {
-	c := &Collector{book: book, ask: ask, accounts: map[uint64]*account{}}
+	c := &Collector{book: book, ask: ask, accounts: map[uint64]*account{}, kept: map[Key]*Inheritance{}}
 	for _, r := range book.runs() {
 		c.wake(r)
 		c.outline(r)
@@ -122,8 +123,12 @@ func (c *Collector) Applied() {
 	for _, r := range c.book.changed {
 		c.wake(r)
 		c.outline(r)
+		if kept := c.kept[r.Key]; kept != nil && r.Ended != 0 && r.Stale == 0 {
+			c.offerKept(kept)
+		}
 	}
 	for _, r := range c.book.forgotten {
+		delete(c.kept, r.Key)
 		if a := c.accounts[r.Serial]; a != nil {
 			c.drop(a)
 		}

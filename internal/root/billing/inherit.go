@@ -17,13 +17,15 @@ type Inheritance struct {
 	Record
 	Epoch uint64 `cbor:"50,keyasint,omitempty"` // of its log; 0 for format 3, and where the record's Number has it
 
-	// These say whom to ask how the run went on. One that had ended has neither.
+	// These say whom to ask how the run went on. One that had ended has no tag, and before format 7 no nodes.
 	Tag uint32     `cbor:"51,keyasint,omitempty"`
 	On  ranges.Set `cbor:"52,keyasint,omitempty"`
 
 	Listed Slice `cbor:"53,keyasint,omitzero" format:"5"` // what it had drawn by the scheduler's last list
 
 	Stakes []Stake `cbor:"54,keyasint,omitempty" format:"6"` // the last that it had
+
+	Uncounted int64 `cbor:"55,keyasint,omitempty" format:"7"` // so many of its last milliseconds had yet to be counted
 }
 
 func (i *Inheritance) measurement() Measurement {
@@ -53,7 +55,25 @@ func (b *Book) Bequest(r *Run) Inheritance {
 	if i.Ended, i.EndGuessed = 0, false; r.Ended == 0 {
 		i.Tag, i.On = r.Tag, r.lastNodes()
 	}
+	if b.Format7 {
+		i.On, i.Uncounted = r.lastNodes(), Period{r.uncountedFrom(), min(r.Until, b.Now)}.Length()
+	}
 	return i
+}
+
+// uncountedFrom returns a time since which the run has had its last nodes for sure, and nothing has been counted.
+func (r *Run) uncountedFrom() int64 {
+	from := max(r.Stays[len(r.Stays)-1].From, r.Undated.Until, r.Unsure.hull().Until, r.UnknownBefore, r.Copy.Until, r.Listed.Until)
+	if r.Revival != nil {
+		from = max(from, r.Revival.Lost.Until)
+	}
+	if r.Share != nil {
+		from = max(from, r.Share.Sum.Until)
+	}
+	for counted := range r.countedTimes {
+		from = max(from, counted.Until)
+	}
+	return from
 }
 
 // Lacked returns those of some inheritances that are news.
@@ -205,7 +225,7 @@ func (b *Book) adopt(r *Run, kept Inheritance) {
 	b.note(r)
 }
 
-// revive makes a run what a copy says. The copy's own time is given no nodes, since it is never asked for again.
+// revive makes a run what a copy says. The time that the copy had counted is given no nodes, since it is never asked for again.
 func (b *Book) revive(r *Run, i *Inheritance) {
 	b.unlist(r)
 	r.disturb(r.stayed(r.Period)...)
@@ -213,23 +233,31 @@ func (b *Book) revive(r *Run, i *Inheritance) {
 	r.Until = r.From + i.Lasted
 	r.Tag, r.MostNodes, r.Highest, r.Succeeds = i.Tag, i.Nodes, i.Priority, i.Succeeds
 	r.Ended, r.EndGuessed, r.Closed = b.DateOf(r.Until), true, b.Now
-	r.Inherited, r.CopiedAt, r.Slices, r.Owed = i.measurement(), r.Until, nil, nil
+	rest := Region{i.On, Period{r.Until, r.Until}}
+	if i.On.Size() == i.Nodes {
+		rest.From -= i.Uncounted
+	}
+	copied := Period{r.From, rest.From}
+	r.Inherited, r.CopiedAt, r.Slices, r.Owed = i.measurement(), copied.Until, nil, regions(nil).with(rest)
 	if b.Format5 {
-		r.Copy, b.redated = Slice{r.Period, r.Inherited}, append(b.redated, r.ID)
+		r.Copy, b.redated = Slice{copied, r.Inherited}, append(b.redated, r.ID)
 	}
 	r.Revival = &Revival{
 		Lost: Period{r.Until, b.LastLost.Until}, Date: b.DateOf(b.LastLost.Until), Epoch: i.Epoch, LastList: b.LastList,
 		Cleared: r.Revival.Cleared, Unlisted: r.Revival.Unlisted, Taken: r.taken(),
 		Doubted: b.Format6, Earlier: i.Unwitnessed.Within,
 	}
-	r.Stays, r.Folds = []Stay{{Region: Region{Period: r.Period}, Folded: i.Sums.Had}}, nil
+	r.Stays, r.Folds = []Stay{{Region: Region{Period: copied}, Folded: i.Sums.Had - int64(i.Nodes)*rest.Length()}}, nil
 	if len(i.Stakes) > 0 {
 		r.Stakings = []staking{{Stakes: i.Stakes}}
 		r.disturb(Region{i.On, Period{r.From, Forever}})
 	}
 	if len(i.On) > 0 {
-		r.Stays = append(r.Stays, Stay{Region: Region{i.On, Period{r.Until, r.Until}}, Priority: i.Priority})
-		r.seekWitnesses()
+		r.Stays = append(r.Stays, Stay{Region: rest, Priority: i.Priority})
+		b.seekWitnesses(r)
+	}
+	if !rest.empty() {
+		r.disturb(rest)
 	}
 	if b.list(r); !b.InDoubt { // a list has come before the copy
 		b.Clear([]*Run{r}, Unlisted)

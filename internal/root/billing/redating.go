@@ -102,7 +102,7 @@ func (c *Collector) Unrecorded(from, until int64) {
 func (c *Collector) UnrecordedAfter(kept []Record) {
 	b, newest := c.book, c.book.earliestKnown()
 	for i := range kept {
-		if r := b.Find(kept[i].Key); r == nil || !b.answersFor(r, &kept[i]) {
+		if r := b.Find(kept[i].Key); kept[i].Sums.Had > 0 && (r == nil || !b.answersFor(r, &kept[i])) {
 			newest = max(newest, b.timeOf(kept[i].Started)+kept[i].Lasted)
 		}
 	}
@@ -113,7 +113,7 @@ func (c *Collector) UnrecordedAfter(kept []Record) {
 func (b *Book) answersFor(r *Run, kept *Record) bool {
 	if b.Format7 {
 		isOwn := r.Saved != nil && r.Saved.First() == kept.First() && r.CopiedAt == 0
-		return isOwn || r.isFiled() && (r.CopiedAt == 0 && r.Members == kept.Members || r.CopiedAt != 0 && r.allNodes().Size() >= kept.Nodes) || kept.Sums.Had == 0
+		return isOwn || r.isFiled() && (r.CopiedAt == 0 && r.Members == kept.Members || r.CopiedAt != 0 && r.allNodes().Size() >= kept.Nodes)
 	}
 	_, known := r.copied()
 	return r.Kept != nil || kept.Ended == 0 && (r.CopiedAt <= r.From || known && b.Format6)

@@ -183,6 +183,8 @@ func (b *Book) vouch(r *Run, at int64) {
 }
 
 // seekWitnesses has a run's nodes asked about the lost time after its guessed end. Their answers can only move that end.
-func (r *Run) seekWitnesses() {
-	r.Owed = r.Owed.with(Region{r.lastNodes(), Period{r.Until, r.Revival.Lost.Until}})
+func (b *Book) seekWitnesses(r *Run) {
+	if r.Tag != 0 || !b.Format7 {
+		r.Owed = r.Owed.with(Region{r.lastNodes(), Period{r.Until, r.Revival.Lost.Until}})
+	}
 }

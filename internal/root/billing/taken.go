@@ -24,8 +24,8 @@ func (b *Book) LostSince() int64 {
 // It also has that record corrected, if the book has measured more of its run.
 func (c *Collector) Yield(kept *Record, nodes ranges.Set) {
 	b := c.book
-	if i := (Inheritance{Record: *kept, On: nodes}); kept.Number != 0 && b.lacks(&i) {
-		c.inherited = append(c.inherited, i)
+	if kept.Number != 0 {
+		c.offerKept(&Inheritance{Record: *kept, On: nodes})
 	}
 	if kept.Measured == 0 || kept.Ended != 0 && kept.Number <= b.Forgotten { // the log that was kept had that one
 		return
@@ -48,6 +48,16 @@ func (c *Collector) Yield(kept *Record, nodes ranges.Set) {
 		if r.Revival != nil && (rival.outranks(kept.Priority, r, r.Priority) || paidForAll && rival != known && r.ID != kept.ID) && !r.taken().covers(region) {
 			c.yielding = append(c.yielding, Recount{Run: r.Serial, Period: region.Period, Taken: nodes})
 		}
+	}
+}
+
+// offerKept has the next entry carry a kept record, if that is news. It is looked at again whenever its run changes, so no reader sees it after the date that corrects it.
+func (c *Collector) offerKept(kept *Inheritance) {
+	if delete(c.kept, kept.Key); c.book.lacks(kept) {
+		c.inherited = append(c.inherited, *kept)
+	}
+	if r := c.book.Find(kept.Key); r != nil && (r.Saved == nil || r.Saved.First() > kept.First()) {
+		c.kept[kept.Key] = kept
 	}
 }
 
