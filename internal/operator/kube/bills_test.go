@@ -254,7 +254,8 @@ func TestNobodyPaysForTheTimeInWhichAPodMayHaveGone(t *testing.T) {
 	}
 }
 
-func TestAJobThatVanishedWholeTakesNothingFromTheNextOnItsNode(t *testing.T) {
+// The connector cannot tell whether the first pod went before the second came, or just before its own start.
+func TestTheNeighbourOfAJobThatVanishedWholePaysItsShareAndHasAGap(t *testing.T) {
 	clustertest.Virtual(t, func(t *testing.T) {
 		s := newSite(t)
 		s.startNodes()
@@ -263,16 +264,17 @@ func TestAJobThatVanishedWholeTakesNothingFromTheNextOnItsNode(t *testing.T) {
 		gone := s.start(runningPod("a", "x", "n001", 1))
 		time.Sleep(10 * time.Second)
 		first.kill()
-		s.write(watch.Deleted, gone)
 		time.Sleep(5 * time.Second)
 		next := s.start(runningPod("b", "y", "n001", 1))
 		time.Sleep(20 * time.Second)
+		s.write(watch.Deleted, gone)
 		s.connect()
 		time.Sleep(20 * time.Second)
 		s.write(watch.Modified, finished(next))
 		time.Sleep(2 * dateEvery)
-		if got := s.billedSeconds("b/job/y"); math.Abs(got-40) > 1 {
-			t.Errorf("it pays for %.1f node-seconds of 40", got)
+		report, _ := s.cluster.Admin.Job(s.Context(), "b/job/y")
+		if got := s.billedSeconds("b/job/y"); math.Abs(got-30) > 1 || math.Abs(got+report.GapS-40) > 1 {
+			t.Errorf("it owes 30 to 40 node-seconds, and pays for %.1f with a gap of %.1f", got, report.GapS)
 		}
 	})
 }

@@ -114,7 +114,12 @@ func (b *Book) gainsByRecord(r *Run, kept *Inheritance) bool {
 	if r == nil {
 		return b.mayReopen(kept) || b.doubleOf(kept) != nil
 	}
-	return b.fillsGap(r, &kept.Record) || b.shortens(r, &kept.Record) || b.freesShare(r, &kept.Record) || b.outdates(r, kept)
+	return b.fillsGap(r, &kept.Record) || b.shortens(r, &kept.Record) || b.freesShare(r, &kept.Record) || b.outdates(r, kept) || b.replacesCopy(r, &kept.Record)
+}
+
+// replacesCopy reports whether a run was made from an older copy than its kept record.
+func (b *Book) replacesCopy(r *Run, kept *Record) bool {
+	return b.Format7 && r.CopiedAt != 0 && (r.Saved == nil || r.Saved.First() > kept.First() && r.Saved.Afterwards == nil)
 }
 
 func (b *Book) isVouchedFor(r *Run, i *Inheritance) bool {
@@ -170,6 +175,8 @@ func (b *Book) inherit(i *Inheritance) {
 		b.End(double, double.Started, Dated)
 	case i.Number != 0 && r == nil:
 		b.reopen(b.addLost(i.Label), i)
+	case i.Number != 0 && r.EndGuessed && len(i.On) > 0 && b.replacesCopy(r, &i.Record):
+		b.reopen(r, i)
 	case i.Number != 0 && b.freesShare(r, &i.Record):
 		b.freeShare(r, &i.Record)
 	case i.Number != 0:

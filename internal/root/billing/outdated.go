@@ -43,7 +43,7 @@ func (b *Book) reviewKeptSums() {
 		b.outdate(r, b.unheardOf(r), func(o *outdated) *regions { return &o.Over })
 	}
 	for _, r := range runs {
-		if r.CopiedAt != 0 && !r.EndGuessed && r.Revival.Attested.Length() > 0 && r.Inherited.Millis > 0 && !r.amend(r.Copy).isSure(r.Copy.Millis) {
+		if _, known := r.copied(); known && r.CopiedAt != 0 && !r.EndGuessed && !r.Revival.Doubted && !r.amend(r.Copy).isSure(r.Copy.Millis) { // and its scheduler has dated it
 			b.unlist(r)
 			r.unfold()
 			r.Closed = b.Now
@@ -69,9 +69,14 @@ func (b *Book) goneEarlier(r *Run) regions {
 	return gone
 }
 
+// IsAddedToLostTime reports whether a run began before the last recovery, and has only been told of since.
+func (b *Book) IsAddedToLostTime(r *Run) bool {
+	return r.Revival == nil && r.From <= b.LastLost.Until && r.Serial > b.LastKeptRun
+}
+
 // unheardOf returns where dates have added a run before any that the lost log had of its job.
 func (b *Book) unheardOf(r *Run) regions {
-	if r.Revival != nil || r.isFiled() || r.From >= b.LastLost.Until || r.Serial <= b.LastKeptRun {
+	if !b.IsAddedToLostTime(r) || r.isFiled() {
 		return nil
 	}
 	unheard := Period{max(r.From, r.UnknownBefore), b.LastLost.Until}

@@ -60,7 +60,9 @@ func (d *Dater) DateRuns(lines []Line, dates *Dates, last *LastList) {
 		if d.Format5 && isFromSqueue(period) && run.Ended != 0 && line.Nodes != "" && !resizes[i] {
 			t.doubtUnseenResize(run.Ended)
 		}
-		t.save()
+		if t.save(); d.Format7 { // also the runs whose ends were guessed until now
+			d.attest(line.Name, period)
+		}
 		t = nil
 	}
 	d.dateShares(lines, dates, period)

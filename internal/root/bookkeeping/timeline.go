@@ -60,6 +60,7 @@ type stretch struct {
 	undated Interval // the part that has the right length, but may have been at another time
 	resumed bool     // it follows a suspension, and not a start or a requeue
 	guessed bool     // a recovery has lost its end, and nothing has dated that
+	late    bool     // it was added after a recovery, perhaps from as early as the book then allowed
 	final   bool     // as in billing.Run
 	line    *Line    // is set if fill has added it
 }
@@ -68,7 +69,7 @@ type stretch struct {
 func (d *Dater) timelineOf(line Line) *timeline {
 	t, j := &timeline{Dater: d, line: line, known: RunsOf(d.Book, line.Name)}, d.Cluster.Job(line.Name)
 	for _, known := range t.known {
-		run := stretch{key: known.Started, undated: between(known.UndatedFrom, known.UndatedUntil), resumed: known.Resumed, guessed: known.EndGuessed, final: known.Final}
+		run := stretch{key: known.Started, undated: between(known.UndatedFrom, known.UndatedUntil), resumed: known.Resumed, guessed: known.EndGuessed, final: known.Final, late: known.Late}
 		run.Interval = between(known.Started+known.Stepped, cmp.Or(known.Ended, stillRuns))
 		t.booked = append(t.booked, run)
 		if run.isOpen() && (j == nil || j.Started != run.key) {
@@ -114,7 +115,12 @@ func startingAt(runs []stretch, date int64) int {
 
 // asStart returns the booked start that a scheduler's date stands for, or else that date. A notice's date is the more exact.
 func (t *timeline) asStart(date int64) int64 {
-	return t.nearest(date, func(run stretch) int64 { return run.From })
+	return t.nearest(date, func(run stretch) int64 {
+		if run.late && t.Format7 && t.knownSince() <= date && date < run.From {
+			return 0 // near no date
+		}
+		return run.From
+	})
 }
 
 // asEnd is asStart for an end. A guess is no notice, so it moves no date; in format 5 it could make one earlier.
