@@ -59,7 +59,7 @@ func (b *Book) doubleOf(kept *Inheritance) *Run {
 func (b *Book) reopen(r *Run, kept *Inheritance) {
 	b.revive(r, kept)
 	r.Ended, r.EndGuessed, r.Owed, r.Saved, r.Stale = kept.Ended, kept.EndGuessed, nil, new(kept.Record), 0
-	if r.Saved.Afterwards = nil; kept.EndGuessed {
+	if kept.EndGuessed {
 		after := kept.Sums.Gap - kept.Doubted - (kept.Sums.Had - kept.Measured)
 		r.Revival.Cleared, r.Revival.Unlisted = r.Until+after/int64(kept.On.Size()), false
 	} else {
