@@ -13,14 +13,6 @@
 
 **Tests.** `TestAShareBesideAJobThatMayHaveEndedLeavesAGapForTheRest`, `TestARunThatTakesAnothersTimeIsSavedAlongWithIt`, and seed 980000163.
 
-## Still open
+## Afterwards
 
-Of the 560 seeds from 980000000, 14 failed before and 10 fail now. Nine of those failed before too. Any change of the policy draws other stories.
-
-| Seeds | What was seen |
-|---|---|
-| 259, 390 and 558 | A record or a copy was made beside a sharer whose end notice seems to have been lost. A restore kept it, and the later date of that end corrected nothing |
-| 070 on an earlier commit, and probably 354 | No file had the job's start, so dates cannot add its earlier time, and that has no gap |
-| 534 | After one restore across a month's end, dates lengthened a file's piece of a job over the job's whole run. The job shared its nodes with itself, and its guest paid too little |
-| 299 | Dates joined a run with one whose end was guessed, and left 2 s before the month's end to neither |
-| 342, 378, 511 and 559 | Not traced |
+Ten of the 560 seeds from 980000000 still failed. [Their causes](kept-records-stay-frozen.md) led to another design, which also replaced the moving of time into the gap.
