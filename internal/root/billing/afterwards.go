@@ -30,7 +30,7 @@ func (b *Book) seams(r *Run) []int64 {
 		seams = r.foldedSeam()
 	}
 	if b.Format7 {
-		seams = append(seams, b.lastMonthsEndIn(Period{r.From, min(r.Until, b.Now)})...)
+		seams = append(seams, b.monthsEndsIn(Period{r.From, min(r.Until, b.Now)})...)
 	}
 	for _, f := range r.Formers {
 		seams = append(seams, f.Sum.From, f.Sum.Until)

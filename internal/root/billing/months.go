@@ -18,12 +18,25 @@ func LastMonthsEnd(date int64) int64 {
 // IsMonthsEnd reports whether a run that begins at a date may have been cut from the one before for that reason.
 func IsMonthsEnd(date int64) bool { return date == LastMonthsEnd(date+1) }
 
-// lastMonthsEndIn returns the book's time at which the last month ends within a period, by the present clocks, if any does.
-func (b *Book) lastMonthsEndIn(p Period) []int64 {
-	if date := LastMonthsEnd(b.DateOf(p.Until)); date > b.DateOf(p.From) {
-		return []int64{date - b.Stepped}
+// mostCut is the longest run that is cut at each month's end. A longer one is cut only at the last: after a clock that
+// was years off, a record for each of those months would push the true days out of the archive.
+const mostCut = 366 * 24 * 3_600_000
+
+// monthsEndsBetween returns the dates at which a run from one date to another is to be cut, the latest first.
+func monthsEndsBetween(from, until int64) (dates []int64) {
+	for date := LastMonthsEnd(until); date > from && (dates == nil || until-from <= mostCut); date = LastMonthsEnd(date) {
+		dates = append(dates, date)
 	}
-	return nil
+	return dates
+}
+
+// monthsEndsIn is monthsEndsBetween in the book's time, by the present clocks.
+func (b *Book) monthsEndsIn(p Period) []int64 {
+	ends := monthsEndsBetween(b.DateOf(p.From), b.DateOf(p.Until))
+	for i := range ends {
+		ends[i] -= b.Stepped
+	}
+	return ends
 }
 
 // timeIn returns the book's time at a date, by the clocks that dated the run's end if it has one.
@@ -67,16 +80,19 @@ func (b *Book) uncutFor(i *Inheritance) *Run {
 	return nil
 }
 
-// cutEnded cuts each ended run that the entry has changed, if it spans the last month's end. It cuts at no earlier one: after
-// a clock that was years off, a record for each of those months would push the true days out of the archive.
+// cutEnded cuts each ended run that the entry has changed, at the months' ends that it spans.
 func (b *Book) cutEnded() {
 	if !b.Format7 {
 		return
 	}
-	date := LastMonthsEnd(b.DateOf(b.Now))
 	for _, r := range slices.Clone(b.changed) {
-		if r.Stale != 0 && r.Ended > date && b.MayCut(r, date) {
-			b.GoOn(r, date)
+		if r.Stale == 0 || r.Length() > mostCut && IsMonthsEnd(r.Ended) { // it has had its one cut
+			continue
+		}
+		for _, date := range monthsEndsBetween(r.Ended-r.Length(), r.Ended) {
+			if b.MayCut(r, date) {
+				b.GoOn(r, date)
+			}
 		}
 	}
 }

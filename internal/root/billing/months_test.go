@@ -73,6 +73,19 @@ func TestARunThatARecoveryLeftInDoubtIsCutWhereItsWitnessesHadIt(t *testing.T) {
 	w.wantBill(Key{"7", month}, 15_000, 10_000, 12_000)
 }
 
+func TestARunIsCutAtEachMonthsEndThatNoRootSaw(t *testing.T) {
+	w := newWorld(t)
+	first := w.endMonthIn(10_000)
+	job := w.start("7", 1, 1)
+	second := LastMonthsEnd(first + 32*24*3_600_000)
+	w.clock.Now += second - first + 14_000
+	w.end(job, 0, Noticed)
+	w.pass(5000)
+	w.wantBill(job, 15_000, 10_000, 0)
+	w.wantBill(Key{"7", first}, (second-first)*3/2, second-first, 0)
+	w.wantBill(Key{"7", second}, 6000, 4000, 0)
+}
+
 func TestYearsWithNoRootGiveARunOnlyTwoRecords(t *testing.T) {
 	w := newWorld(t)
 	job := w.start("7", 1, 1)

@@ -264,7 +264,7 @@ func (c *Collector) lentIn(r *Run, own Stay, p Period, near neighbourhood) []Reg
 
 // cutAtSeams cuts regions where no slice may span, not even an empty one: at a month's end, and around a former slice.
 func (c *Collector) cutAtSeams(r *Run, list regions) regions {
-	for _, at := range c.book.lastMonthsEndIn(Period{r.From, min(r.Until, c.time)}) {
+	for _, at := range c.book.monthsEndsIn(Period{r.From, min(r.Until, c.time)}) {
 		list = list.cutAt(at)
 	}
 	for _, f := range r.Formers {
