@@ -351,8 +351,8 @@ func (b *Book) End(r *Run, date int64, by Evidence) {
 	if r.Crowded = nil; guessed {
 		r.Revival.Cleared, r.Revival.Noticed, r.Revival.Unlisted = at, by == Noticed || by == ByHand, by == Unlisted
 		at = min(at, max(r.Revival.Lost.From, r.Revival.Vouched))
-	} else {
-		r.ranOn()
+	} else if v := r.Revival; v != nil {
+		v.Fate, v.OnTrust = RanOn, b.Format7 && by == Noticed && (r.InDoubt() || v.OnTrust)
 	}
 	if at = max(at, r.From); at == r.Until && guessed == r.EndGuessed {
 		return

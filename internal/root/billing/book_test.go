@@ -245,7 +245,7 @@ func TestARevivedRunIsBilledOnlyAsFarAsSomethingShowsThatItRan(t *testing.T) {
 		{name: "its nodes have left it", said: left, by: Noticed, had: 14_000, wanted: 13_000, gap: 1500},
 		{name: "its nodes have another job", said: wire.Witness{Turned: left.Turned}, by: Noticed, had: 14_000, wanted: 13_000, gap: 27_000},
 		{name: "its agents are new, and a list lacks it", by: Missing, had: 14_000, wanted: 13_000, gap: 27_000},
-		{name: "its agents are new, and its notice comes", by: Noticed, had: 40_000, wanted: 23_000, gap: 17_000},
+		{name: "its agents are new, and its notice comes", by: Noticed, had: 40_000, wanted: 23_000, gap: 27_000},
 		{name: "its nodes have kept it", said: wire.Witness{Kept: 1}, by: Missing, had: 40_000, wanted: 23_000, gap: 17_000},
 		{name: "a list has it", said: left, listed: true, by: Missing, had: 40_000, wanted: 23_000, gap: 17_000},
 	} {

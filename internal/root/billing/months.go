@@ -131,7 +131,7 @@ func (r *Run) rest(at int64) *Run {
 	}
 	next.keepOnly(Period{at, Forever})
 	next.Repeat, next.MostNodes = true, cmp.Or(next.mostNodes(), r.MostNodes)
-	if r.Revival != nil && (r.EndGuessed || r.Revival.Lost.Until > at) {
+	if r.Revival != nil && (r.EndGuessed || r.Revival.OnTrust || r.Revival.Lost.Until > at) {
 		next.Revival = new(*r.Revival)
 		next.Revival.Earlier = 0
 		next.Outlasted = slices.DeleteFunc(slices.Clone(r.Outlasted), func(v recovery) bool { return v.At <= at })

@@ -112,7 +112,7 @@ func (r *Run) amend(kept Slice) Measurement {
 	if over := r.Outdated.Over.nodeMillis(kept.Period); over > 0 {
 		sum = sum.surelyWithin(sum.Millis-over, float64(r.MostNodes))
 	}
-	sum.Doubted = min(sum.Doubted+r.Outdated.Short.nodeMillis(kept.Period), sum.Shared)
+	sum.Doubted = min(sum.Doubted+min(r.Outdated.Short.nodeMillis(kept.Period), sum.Shared), sum.Millis)
 	return sum
 }
 

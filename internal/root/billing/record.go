@@ -52,7 +52,7 @@ type Record struct {
 	// Shared is the part of Measured in which it divided its nodes' energy with other jobs.
 	Shared int64 `cbor:"35,keyasint,omitzero" format:"6"`
 
-	// Doubted is as in Measurement. Measured has that time, and so has the gap.
+	// Doubted is time that both Measured and the gap have; see Measurement.Doubted and Revival.OnTrust.
 	Doubted int64 `cbor:"38,keyasint,omitzero" format:"7"`
 
 	// FirstEnded is the end in the run's first record, if a correction has moved it.
@@ -129,9 +129,9 @@ func (r *Record) Charge(m Measurement) {
 	r.Peak = max(m.Peak, r.Mean())
 }
 
-// doubt adds some of the shared time to the gap.
+// doubt adds some of the measured time to the gap.
 func (r *Record) doubt(nodeMillis int64) {
-	nodeMillis = max(min(nodeMillis, r.Shared-r.Doubted), 0)
+	nodeMillis = max(min(nodeMillis, r.Measured-r.Doubted), 0)
 	r.Doubted, r.Sums.Gap = r.Doubted+nodeMillis, r.Sums.Gap+nodeMillis
 }
 

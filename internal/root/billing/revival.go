@@ -26,6 +26,9 @@ type Revival struct {
 
 	Confirmed bool `cbor:",omitempty" format:"5"` // a list or a start notice has named the job since the recovery
 
+	// OnTrust says that only its end notice speaks for the time since the recovery. That may have been sent for a job that was long over, so the time is a gap as well.
+	OnTrust bool `cbor:",omitempty" format:"7"`
+
 	// Doubted says that records set the lost time apart where nothing witnessed it. That is so from format 6 on, until a scheduler accounts for the time.
 	Doubted bool  `cbor:",omitzero" format:"6"`
 	Earlier int64 `cbor:",omitzero" format:"6"` // the node-milliseconds that earlier recoveries left unwitnessed
@@ -147,13 +150,22 @@ func (b *Book) hear(r *Run, w wire.Witness, by int64) {
 	}
 	switch v.Raise(w); {
 	case v.Kept > v.Left && v.Vouched > v.Turned:
-		v.Fate = RanOn
+		v.Fate, v.OnTrust = RanOn, false
 	case v.Turned != 0 && v.Fate == Unknown:
 		v.Fate = Over
 	}
 	if b.vouch(r, w.Vouched); r.EndGuessed && v.Noticed && v.Fate == RanOn {
 		b.End(r, b.DateOf(v.Cleared), Noticed)
 	}
+}
+
+// takenOnTrust returns the measured node-milliseconds of a period for which only an end notice speaks.
+func (r *Run) takenOnTrust(p Period) int64 {
+	if r.Revival == nil || !r.Revival.OnTrust {
+		return 0
+	}
+	p.From = max(p.From, r.Revival.Lost.Until)
+	return r.measured(p, Forever).Millis
 }
 
 // afterGuessedEnd returns the node-milliseconds for which a run may have outlasted its guessed end.

@@ -315,7 +315,7 @@ func (r *Run) record(p Period) Record {
 		record.Sums.Gap += r.afterGuessedEnd()
 	}
 	record.Unwitnessed = r.unwitnessed(p, &record)
-	record.doubt(sum.Doubted)
+	record.doubt(sum.Doubted + r.takenOnTrust(p))
 	return record
 }
 

@@ -47,8 +47,8 @@ func (b *Book) Attest(id string, from, until int64) {
 		if v == nil || r.EndGuessed {
 			continue
 		}
-		if v.Doubted {
-			v.Doubted, v.Earlier = false, 0
+		if v.Doubted || v.OnTrust {
+			v.Doubted, v.Earlier, v.OnTrust = false, 0, false
 			b.note(r)
 		}
 		b.attestShare(r, Period{b.timeOf(from), b.timeOf(until)})
