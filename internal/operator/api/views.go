@@ -242,7 +242,8 @@ type Job struct {
 	JobRange
 	Usage
 
-	RangePinned bool `json:"range_pinned,omitempty" doc:"An operator chose the range"`
+	RangePinned bool    `json:"range_pinned,omitempty" doc:"An operator chose the range"`
+	Shares      []Share `json:"shares,omitempty" doc:"As its scheduler last gave them"`
 }
 
 // Jobs lists the announced jobs.

@@ -217,13 +217,21 @@ func TestAJobThatWentOnElsewhereUnseenIsBilledThere(t *testing.T) {
 }
 
 func TestNobodyPaysForTheTimeInWhichAPodMayHaveGone(t *testing.T) {
-	for name, restarts := range map[string]bool{"a restart": true, "a cut": false} {
+	for name, c := range map[string]struct {
+		restarts bool
+		staysOn  string             // the node of the job's other pod
+		owed     map[string]float64 // node-seconds
+	}{
+		"a restart":           {true, "n001", map[string]float64{"a": 90 + 50*0.75, "b": 50*0.25 + 40}},
+		"a cut":               {false, "n001", map[string]float64{"a": 90 + 50*0.75, "b": 50*0.25 + 40}},
+		"its job stays there": {true, "n002", map[string]float64{"a": 50*0.8 + 40*0.5, "b": 50*0.2 + 40*0.5}},
+	} {
 		clustertest.VirtualSubtest(t, name, func(t *testing.T) {
-			s := newSite(t)
+			s, restarts, owed := newSite(t), c.restarts, c.owed
 			s.startNodes()
 			first := s.connect()
 			time.Sleep(time.Second)
-			goes, rest := s.start(runningPod("a", "x", "n002", 3)), []*corev1.Pod{s.start(runningPod("a", "x", "n001", 1)), s.start(runningPod("b", "y", "n002", 1))}
+			goes, rest := s.start(runningPod("a", "x", "n002", 3)), []*corev1.Pod{s.start(runningPod("a", "x", c.staysOn, 1)), s.start(runningPod("b", "y", "n002", 1))}
 			time.Sleep(20 * time.Second)
 			if first.cutOff(); restarts {
 				first.kill()
@@ -240,7 +248,6 @@ func TestNobodyPaysForTheTimeInWhichAPodMayHaveGone(t *testing.T) {
 			}
 			time.Sleep(4 * dateEvery)
 			usage, _ := s.cluster.Admin.Usage(s.Context(), api.UsageQuery{By: "account"})
-			owed := map[string]float64{"a": 90 + 50*0.75, "b": 50*0.25 + 40} // node-seconds
 			for _, row := range usage.Rows {
 				if paid := float64(*row.EnergyJ) / clustertest.Max; paid > owed[row.Name]+1 || paid+row.GapNodeS < owed[row.Name]-1 || row.GapNodeS > 55 {
 					t.Errorf("%s owes %v node-seconds, and pays %.1f with a gap of %.1f", row.Name, owed[row.Name], paid, row.GapNodeS)
@@ -273,7 +280,7 @@ func TestTheNeighbourOfAJobThatVanishedWholePaysItsShareAndHasAGap(t *testing.T)
 		s.write(watch.Modified, finished(next))
 		time.Sleep(2 * dateEvery)
 		report, _ := s.cluster.Admin.Job(s.Context(), "b/job/y")
-		if got := s.billedSeconds("b/job/y"); math.Abs(got-30) > 1 || math.Abs(got+report.GapS-40) > 1 {
+		if got := s.billedSeconds("b/job/y"); got > 30+1 || got < 30-leaseTerm.Seconds()/2-1 || math.Abs(got+report.GapS-40) > 1 {
 			t.Errorf("it owes 30 to 40 node-seconds, and pays for %.1f with a gap of %.1f", got, report.GapS)
 		}
 	})

@@ -8,6 +8,7 @@ import (
 	"k8s.io/apimachinery/pkg/types"
 
 	"wattlease/internal/base/power"
+	"wattlease/internal/operator/api"
 	"wattlease/internal/operator/scheduler"
 )
 
@@ -17,6 +18,9 @@ const (
 
 	// replayTime is how long a watch may take to deliver what it has missed.
 	replayTime = 2 * time.Second
+
+	// After an outage of the API server that has lasted for shortOutage, its pods' states may be stale for up to kubeletsLag.
+	shortOutage, kubeletsLag = 5 * time.Second, time.Minute
 
 	// Ended stints are kept for as long as the roots can correct a bill, unless there are too many.
 	keepStints     = time.Hour
@@ -50,10 +54,11 @@ type jobs struct {
 	byNode  map[string][]*stint  // those that last
 	past    []*stint             // of all jobs
 
-	since     time.Time // of the first list. Pods that were deleted before it are unknown, unless they are recalled
-	forgotten time.Time // the latest end of a stint that is no longer kept
-	heard     time.Time // the pods were as they are here until then at least
-	current   time.Time // from when the open watch has no backlog; zero if there is none
+	since     time.Time  // of the first list. Pods that were deleted before it are unknown, unless they are recalled
+	forgotten time.Time  // the latest end of a stint that is no longer kept
+	heard     time.Time  // the pods were as they are here until then at least
+	outage    api.Period // the last time in which the API server was not heard
+	current   time.Time  // from when the open watch has no backlog; zero if there is none
 
 	version, firstVersion string             // the resource versions of the last change that was seen, and of the first list
 	recalled              map[types.UID]bool // the pods that were deleted before that list; see recall.go
@@ -80,8 +85,23 @@ func (js *jobs) watched(now time.Time) sighting {
 	if js.current.IsZero() || now.Before(js.current) {
 		return sighting{now, onTime, js.heard}
 	}
-	js.heard = now
+	js.hear(now)
 	return sighting{now, onTime, now}
+}
+
+func (js *jobs) hear(at time.Time) {
+	if !js.heard.IsZero() && at.Sub(js.heard) > shortOutage {
+		js.outage = api.Period{From: js.heard, Until: at}
+	}
+	js.heard = later(js.heard, at)
+}
+
+// beforeReport leaves out the sightings since an outage, if a kubelet only now reports that it has stopped a pod in that.
+func (js *jobs) beforeReport(p pod, at sighting) sighting {
+	if o := js.outage; p.stopped.After(o.From.Add(-time.Second)) && p.stopped.Before(o.Until) && at.now.Sub(o.Until) < kubeletsLag {
+		at.undatedEnd = earlier(at.undatedEnd, o.From)
+	}
+	return at
 }
 
 // dateOf returns the time of an event. Its stamp has only whole seconds, so a watch knows better if it is prompt.
@@ -150,7 +170,7 @@ func (js *jobs) replace(pods []pod, now time.Time) {
 	if js.since.IsZero() {
 		js.since = now
 	}
-	js.heard = now
+	js.hear(now)
 }
 
 func (js *jobs) update(p pod, at sighting) {
@@ -181,7 +201,7 @@ func (js *jobs) update(p pod, at sighting) {
 		return
 	}
 	js.byPod[p.uid] = nil
-	js.close(s, at.endOf(p))
+	js.close(s, js.beforeReport(p, at).endOf(p))
 }
 
 func (js *jobs) open(p pod, at time.Time) *stint {
@@ -256,7 +276,7 @@ func (js *jobs) noteContact(asked time.Time) {
 	js.mu.Lock()
 	defer js.mu.Unlock()
 	if !js.current.IsZero() && asked.After(js.current) {
-		js.heard = later(js.heard, asked)
+		js.hear(asked)
 	}
 }
 

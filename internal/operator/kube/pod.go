@@ -38,6 +38,7 @@ type pod struct {
 	started, ended bool
 	start, end     time.Time // in whole seconds, by the kubelet's clock; zero if it gave none
 	endIsExact     bool      // or the pod lasted until end at least
+	stopped        time.Time // when its kubelet stopped it, as in an eviction
 	resized        time.Time // last, by the API server's clock
 	deletion       time.Time // when it was deleted with no time to stop
 	terminating    bool      // it was deleted, and given time to stop
@@ -79,7 +80,9 @@ func readPod(p *corev1.Pod) pod {
 	}
 	read.asked, read.mistake = rangeOf(p.Annotations)
 	read.start, read.resized = startOf(p), resizedAt(p)
-	read.end, read.endIsExact = endOf(p)
+	if read.end, read.endIsExact = endOf(p); p.DeletionTimestamp == nil {
+		read.stopped = stoppedAt(p)
+	}
 	read.started = !read.start.IsZero() || p.Status.Phase == corev1.PodRunning
 	if read.started && read.start.IsZero() && p.Status.StartTime != nil {
 		read.start = p.Status.StartTime.Time

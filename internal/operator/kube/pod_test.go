@@ -159,6 +159,24 @@ func TestAPodDoesNotEndAtItsLastCrash(t *testing.T) {
 	}
 }
 
+// The API server is down from 10 s until 50 s. The kubelet reports at 55 s.
+func TestAStaleStatusAfterAnOutageIsNoSightingOfAnEvictedPod(t *testing.T) {
+	began := time.Now().Add(-time.Minute).Truncate(time.Second)
+	at := func(second int) time.Time { return began.Add(time.Duration(second) * time.Second) }
+	for evicted, want := range map[int]int{13: 13, 52: 55} {
+		js, p := newJobs(nil), readPod(podFrom(t, ""))
+		js.replace([]pod{p}, at(9))
+		js.setCurrent(at(9))
+		js.noteContact(at(10))
+		js.replace([]pod{p}, at(50))
+		js.noteContact(at(54))
+		js.put(readPod(podFrom(t, `"status": {"phase": "Failed", "containerStatuses": [{"state": {"terminated": {"exitCode": 137}}}], "conditions": [{"type": "DisruptionTarget", "status": "True", "lastTransitionTime": "`+at(evicted).Format(time.RFC3339)+`"}]}`)), at(55))
+		if end := js.endOf(p.job); end.Unix() != at(want).Unix() {
+			t.Errorf("it is evicted after %d s, and ends after %v", evicted, end.Sub(began))
+		}
+	}
+}
+
 func TestEachNamespaceHasAUserOfItsOwn(t *testing.T) {
 	seen := map[string]bool{"": true}
 	for length := 52; length <= 63; length++ {

@@ -1,7 +1,9 @@
 package kube
 
 import (
+	"cmp"
 	"context"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -52,7 +54,7 @@ func (js *jobs) unsureNodes(having map[*stint]bool) string {
 	return hostlist.Compress(slices.Compact(nodes))
 }
 
-// doubtVanished is for an outage before this process began. The roots' jobs then show the nodes on which pods have vanished.
+// doubtVanished is for an outage before this process began. The roots' jobs then show, by their shares, on which nodes pods have vanished.
 // A job that has vanished whole is left to the list, which ends it with no date. After a restore, the roots may have its true end.
 func (t *teller) doubtVanished(ctx context.Context, outage api.Period) error {
 	known, err := t.roots.Jobs(ctx)
@@ -66,11 +68,12 @@ func (t *teller) doubtVanished(ctx context.Context, outage api.Period) error {
 			continue
 		}
 		namespace, _, _ := strings.Cut(theirs.ID, "/")
-		held := use{job: theirs.ID, name: theirs.Name, namespace: namespace, class: theirs.QOS, share: share{cpus: 1}}
+		held := use{job: theirs.ID, name: theirs.Name, namespace: namespace, class: theirs.QOS}
 		nodes, _ := hostlist.Expand(theirs.Members) // the roots have written it
-		had := t.byID[theirs.ID].nodesAt(outage.From)
+		had, told := t.byID[theirs.ID].sharesAt(outage.From), sharesByNode(theirs.Shares)
 		for _, held.node = range nodes {
-			if !had[held.node] {
+			all, left := cmp.Or(told[held.node], told[""], share{cpus: 1}), had[held.node]
+			if held.share = (share{max(all.gpus-left.gpus, 0), max(all.cpus-left.cpus, 0)}); held.share != (share{}) {
 				t.addUnsure(held, outage.From, outage.Until, mayBeGone)
 			}
 		}
@@ -78,11 +81,28 @@ func (t *teller) doubtVanished(ctx context.Context, outage api.Period) error {
 	return nil
 }
 
-// nodesAt returns those that a job had at a bookmark, or that its last notices may have told of.
-func (j *job) nodesAt(told time.Time) map[string]bool {
-	nodes := map[string]bool{}
-	for _, e := range j.edgesWithin(api.Period{From: told, Until: told.Add(2 * dateEvery)}) {
-		nodes[e.node] = true
+// sharesByNode has the share of all other nodes under "".
+func sharesByNode(shares []api.Share) map[string]share {
+	byNode := map[string]share{}
+	for _, s := range shares {
+		nodes, _ := hostlist.Expand(s.Nodes) // the roots have checked it
+		if s.Nodes == "" {
+			nodes = []string{""}
+		}
+		for _, node := range nodes {
+			byNode[node] = share{int64(math.Round(s.GPUs * 1000)), int64(math.Round(s.CPUs * 1000))}
+		}
 	}
-	return nodes
+	return byNode
+}
+
+// sharesAt sums, by node, the pods that a job had at a bookmark, or that its last notices may have told of.
+func (j *job) sharesAt(told time.Time) map[string]share {
+	sums := map[string]share{}
+	for _, e := range j.edgesWithin(api.Period{From: told, Until: told.Add(2 * dateEvery)}) {
+		if sum := sums[e.node]; e.starts {
+			sums[e.node] = share{sum.gpus + e.gpus, sum.cpus + e.cpus}
+		}
+	}
+	return sums
 }

@@ -109,6 +109,13 @@ func describeOwner(o state.Owner) api.JobOwner {
 	return api.JobOwner{User: o.User, Account: o.Account, QOS: o.QOS, Partition: o.Partition}
 }
 
+func describeShares(shares []state.Share) (described []api.Share) {
+	for _, s := range shares {
+		described = append(described, api.Share{Nodes: s.Nodes, GPUs: float64(s.GPUs) / 1000, CPUs: float64(s.CPUs) / 1000})
+	}
+	return described
+}
+
 // Jobs lists the announced jobs, the most throttled first.
 func (d *Detail) Jobs() api.Jobs {
 	return api.Jobs{Revision: d.JobsRevision, Jobs: d.describeJobs(slices.Collect(maps.Keys(d.inJob)))}
@@ -119,7 +126,7 @@ func (d *Detail) describeJobs(running []*state.Job) []api.Job {
 	for _, j := range running {
 		jobs = append(jobs, api.Job{
 			ID: j.Name, Name: j.Title, Priority: j.Priority.String(), Pinned: j.Pinned, JobRange: api.RangeOf(j.Range), RangePinned: j.RangePinned, JobOwner: describeOwner(j.Owner),
-			Members: d.byJob[j].hostlist(), Started: fromMillis(j.At), Usage: d.usage(d.inJob[j]),
+			Members: d.byJob[j].hostlist(), Started: fromMillis(j.At), Usage: d.usage(d.inJob[j]), Shares: describeShares(j.Shares),
 		})
 	}
 	slices.SortFunc(jobs, func(a, b api.Job) int { return cmp.Or(b.Throttled-a.Throttled, cmp.Compare(a.ID, b.ID)) })
