@@ -32,11 +32,7 @@ None of these has a script. They come from the authors of the fixes, and from in
 
 | Suspicion | Evidence |
 |---|---|
-| Ten billing seeds from 980000000 fail after restores; [their causes](../bugs/bills/restores-freeze-a-doubted-share.md#still-open) are partly traced | 10 of 560 |
-| `old-job-keeps-its-old-share` has a fix and a unit test, but the script takes 11 minutes and was not run again | Not tried |
 | `shrunk-at-once-pays-until-list` once failed on a busy host | Not traced |
-| `job end` after a restore bills until the call, with no gap | Read |
-| A job whose start no log or file kept through a restore cannot be dated back into other jobs' records, and that time has no gap | The seeds excuse it |
 | A new Kubernetes connector with no replay misses a pod that both began and went unseen | Read |
 
 ## Lost work, and access

@@ -25,6 +25,10 @@ func TestARunInDoubtIsCountedBeforeItsAgentsForget(t *testing.T) {
 	}
 	w.end(job, 400, Noticed)
 	w.pass(4000)
+	w.wantBill(job, 105_000, 70_000, 60_000) // the notice may have come long after its end
+
+	w.entry(func() { w.book.Attest("7", noon, w.date()) })
+	w.pass(1000)
 	w.wantBill(job, 105_000, 70_000, 0)
 }
 

@@ -92,7 +92,7 @@ func TestARecordThatARestoreTookFromTheLogIsStillCorrected(t *testing.T) {
 }
 
 // The host runs from 8 s to 41 s, and "short" then takes its nodes for good. No list ever dates the host's end.
-// A file's copy has a gap since its last checkpoint.
+// A file's copy has a gap since its last checkpoint, if the agents have restarted.
 func TestARestoredRunLastsForAsLongAsAWitnessVouchesForIt(t *testing.T) {
 	const second = time.Second
 	for name, c := range map[string]struct {
@@ -102,7 +102,7 @@ func TestARestoredRunLastsForAsLongAsAWitnessVouchesForIt(t *testing.T) {
 		lasted, measured time.Duration
 	}{
 		"it has ended, and is restored twice":       {`[]`, 30 * second, []restoring{{later: 13 * second}, {later: 11 * second}}, 33 * second, 33 * second},
-		"the backup lacks it, and its copy is old":  {`[]`, 2 * second, []restoring{{later: 37 * second, kept: true}}, 31*second - unsure, 30*second - unsure},
+		"the backup lacks it, and its copy is old":  {`[]`, 2 * second, []restoring{{later: 37 * second, kept: true}}, 31*second - unsure, 31*second - unsure},
 		"it ends just before a crash":               {`[]`, 2 * second, []restoring{{39100 * time.Millisecond, 15 * second, true, 0}}, 33 * second, 32 * second},
 		"it is cleared away before its nodes speak": {`[{at: 42s, do: cut, target: "n[0001-0008]", for: 30s}]`, 12 * second, []restoring{{later: 31 * second}}, 33 * second, 33 * second},
 		"only a file remembers it":                  {`[{at: 38s, do: kill, target: "n[0001-0008]", for: 10s}]`, 11 * second, []restoring{{28 * second, 5 * second, true, 0}}, 20600 * time.Millisecond, 19500 * time.Millisecond},

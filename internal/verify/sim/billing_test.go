@@ -42,6 +42,7 @@ type billingRun struct {
 	jobs    []scenario.Job // the day's, and their guests
 	step    time.Duration  // that the roots' clocks have made
 	lost    billing.Period // from a backup until the first entry after its last restore
+	listed  int64          // the date of the last list that the backup has
 	noLists bool           // the scheduler sends only notices
 	noDates bool           // its lists never date a job that has a guessed end
 	clerks  []*clerk

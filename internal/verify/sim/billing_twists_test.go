@@ -114,6 +114,7 @@ func (b *billingRun) planRestores(at time.Duration, all ...restoring) {
 	backUp := func() bool {
 		_, answered := b.readBills()
 		records, snapshot, b.lost.From = nil, b.log.state.Snapshot(), b.log.state.Book().Now
+		b.listed = b.log.state.Runs.LastList.At
 		for cursor, more := (joblog.Cursor{}), answered; more; {
 			batch, rest, err := b.clerks[b.log.leader].Export(&cursor)
 			if more, answered = rest, err == nil; answered {

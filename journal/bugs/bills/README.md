@@ -207,3 +207,8 @@ Most of these entries patch the design of f1db4f7, in which every root worked ou
 - [A parallel job's bill did not name the circuit that set its pace](pace-names-no-circuit.md)
 - [A young run's copy kept dates from earlier time](young-copy-blocks-dates.md)
 - [A job that began shortly before a crash had no bill](young-job-lost-in-a-crash.md)
+- [A job paid for a whole node beside one whose end had no date](undated-end-bills-a-newer-sharer.md)
+- [After a restore, dates could not put a kept record right](kept-records-stay-frozen.md)
+- [After a restore, `job end` billed until the call with no gap](end-on-trust.md)
+- [A run that spanned two months' ends was cut only at the later](two-months-in-one-record.md)
+- [Two pods' ends were missed in outages](pods-ends-in-outages.md)

@@ -8,4 +8,4 @@
 
 **Fix.** It applies to all of its time. What agents no longer remember of that is a gap.
 
-**Tests.** `TestAnOldJobsShareIsCorrectedForTenMinutes`; on real processes `old-job-keeps-its-old-share`.
+**Tests.** `TestAnOldJobsShareIsCorrectedForTenMinutes`; on real processes `old-job-keeps-its-old-share`, which was right to 0.04% when it was run by hand. It takes 11 minutes, since the bug needs a job that is ten minutes old.
