@@ -170,22 +170,8 @@ func (b *Book) inherit(i *Inheritance) {
 		b.vouch(b.uncutFor(i), b.timeOf(i.Started))
 	case r.wasGuessedIn(i):
 		b.adopt(r, *i)
-	case i.Number != 0 && r == nil && b.doubleOf(i) != nil:
-		double := b.doubleOf(i)
-		b.End(double, double.Started, Dated)
-	case i.Number != 0 && r == nil:
-		b.reopen(b.addLost(i.Label), i)
-	case i.Number != 0 && r.EndGuessed && len(i.On) > 0 && b.replacesCopy(r, &i.Record):
-		b.reopen(r, i)
-	case i.Number != 0 && b.freesShare(r, &i.Record):
-		b.freeShare(r, &i.Record)
 	case i.Number != 0:
-		if r.Saved = new(i.Record); b.Format7 && i.Measured >= r.Copy.Millis && i.Sums.Had <= r.nodeMillis(r.Period)+int64(i.Nodes)*DateSlack {
-			r.Copy = Slice{b.filed(i), i.measurement()}
-		}
-		b.keepSum(r, i)
-		b.note(r)
-		b.save(r)
+		b.inheritRecord(r, i)
 	case i.Epoch == 0 && r != nil && (r.CopiedAt == 0 || !b.Format5):
 		r.Inherited = i.measurement()
 		b.note(r)
@@ -200,6 +186,28 @@ func (b *Book) inherit(i *Inheritance) {
 		if b.isVouchedFor(r, i) {
 			b.vouch(r, r.From+i.Lasted)
 		}
+	}
+}
+
+// inheritRecord takes a kept record. Its run may be nil.
+func (b *Book) inheritRecord(r *Run, i *Inheritance) {
+	switch {
+	case r == nil && b.doubleOf(i) != nil:
+		double := b.doubleOf(i)
+		b.End(double, double.Started, Dated)
+	case r == nil:
+		b.reopen(b.addLost(i.Label), i)
+	case r.EndGuessed && len(i.On) > 0 && b.replacesCopy(r, &i.Record):
+		b.reopen(r, i)
+	case b.freesShare(r, &i.Record):
+		b.freeShare(r, &i.Record)
+	default:
+		if r.Saved = new(i.Record); b.Format7 && i.Measured >= r.Copy.Millis && i.Sums.Had <= r.nodeMillis(r.Period)+int64(i.Nodes)*DateSlack {
+			r.Copy = Slice{b.filed(i), i.measurement()}
+		}
+		b.keepSum(r, i)
+		b.note(r)
+		b.save(r)
 	}
 }
 

@@ -24,8 +24,8 @@ func (b *billingRun) checkSharing() {
 			for _, p := range b.countedFor(r, node) {
 				own, drawn = own+p.Length(), drawn+b.joules([]int{node}, p.From, p.Until)
 				unknown += billing.Period{From: max(p.From, b.undatedEnd(r).From), Until: min(p.Until, b.undatedEnd(r).Until)}.Length() + b.lostOf(p)
-				if r.EndGuessed && b.listed != 0 { // its end notice may have been lost since that list
-					unknown += billing.Period{From: max(p.From, b.listed), Until: min(p.Until, b.lost.From)}.Length()
+				if r.EndGuessed && b.listed != 0 { // its end notice may have been lost since that list, which lies within a count of 2 s
+					unknown += billing.Period{From: max(p.From, b.listed-2000), Until: min(p.Until, b.lost.From)}.Length()
 				}
 			}
 		}
