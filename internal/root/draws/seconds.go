@@ -1,7 +1,6 @@
 package draws
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 
@@ -16,29 +15,18 @@ const KeptSeconds = 10
 
 // sums are what the managers, or a site's halls, have told of one second.
 type sums struct {
-	told       map[teller]wire.PartSum
-	byPriority map[teller][3]power.Watts // of each enclave
-	unbounded  bool                      // some hall has said so
+	told      map[teller]*telling
+	unbounded bool // some hall has said so
 
 	// These are of the second's own time, if this root led then. It is added up some seconds later, when they may all have changed.
 	floors   map[string]power.Watts      // of each circuit, and under "" the machine's
 	enclaves map[string][]*state.Enclave // all that have had each name, the oldest first
-	lines    map[part]line
+	lines    map[*state.Enclave][]line   // in the order of their IDs
 }
 
-// teller is a part as a message names it. An enclave's name can be used again, and its parts are then numbered anew.
-type teller struct {
-	partKey
-	fence uint64
-}
-
-// part is one of a particular enclave, which is nil if this root has not seen it.
-type part struct {
-	partKey
-	of *state.Enclave
-}
-
+// line is a whole enclave, or a part of one. There may be six parts for each node, so they are kept in slices and not in maps.
 type line struct {
+	id      uint32
 	circuit string      // "" for a whole enclave
 	held    power.Watts // the more of what it held at the second's beginning and at its end
 }
@@ -49,9 +37,7 @@ func (d *Draws) at(second int64) *sums {
 			d.seconds = map[int64]*sums{}
 		}
 		maps.DeleteFunc(d.seconds, func(other int64, _ *sums) bool { return max(second-other, other-second) > KeptSeconds })
-		d.seconds[second] = &sums{
-			told: map[teller]wire.PartSum{}, byPriority: map[teller][3]power.Watts{}, enclaves: map[string][]*state.Enclave{}, lines: map[part]line{},
-		}
+		d.seconds[second] = &sums{told: map[teller]*telling{}, enclaves: map[string][]*state.Enclave{}, lines: map[*state.Enclave][]line{}}
 	}
 	return d.seconds[second]
 }
@@ -59,15 +45,11 @@ func (d *Draws) at(second int64) *sums {
 func (d *Draws) hearSecond(m *wire.Drawn) {
 	heard := d.at(m.Second)
 	heard.unbounded = heard.unbounded || m.Unbounded
-	for _, sum := range m.Parts {
-		key := teller{partKey{m.Enclave, sum.Part}, m.Fence}
-		if sum.Measured < heard.told[key].Measured {
-			continue
-		}
-		if heard.told[key] = sum; sum.Part == wire.Whole {
-			heard.byPriority[key] = m.ByPriority
-		}
+	from := teller{m.Enclave, m.Fence}
+	if heard.told[from] == nil {
+		heard.told[from] = &telling{teller: from}
 	}
+	heard.told[from].hear(m)
 }
 
 // Begin notes the floors, the circuits and the leases of the present second.
@@ -99,38 +81,43 @@ func floorsOf(s *state.State) map[string]power.Watts {
 
 // noteLines adds the enclaves and parts that are new, and withHeld what each holds now.
 func (h *sums) noteLines(s *state.State, withHeld bool) {
-	note := func(e *state.Enclave, id uint32, circuit string, held power.Watts) {
-		key := part{partKey{e.Name, id}, e}
-		if !withHeld {
-			held = 0
-		}
-		h.lines[key] = line{circuit, max(h.lines[key].held, held)}
-	}
 	for _, e := range s.Enclaves {
-		if !slices.Contains(h.enclaves[e.Name], e) {
-			h.enclaves[e.Name] = append(h.enclaves[e.Name], e)
+		lines, known := h.lines[e]
+		if !known {
+			lines, h.enclaves[e.Name] = make([]line, 0, len(e.Parts)+1), append(h.enclaves[e.Name], e)
 		}
-		note(e, wire.Whole, "", e.Held)
+		i := 0
+		note := func(id uint32, circuit string, held power.Watts) { // in the order of the IDs
+			for i < len(lines) && lines[i].id < id {
+				i++
+			}
+			if i == len(lines) || lines[i].id != id {
+				lines = slices.Insert(lines, i, line{id: id, circuit: circuit})
+			}
+			if withHeld {
+				lines[i].held = max(lines[i].held, held)
+			}
+		}
+		note(wire.Whole, "", e.Held)
 		for _, p := range e.Parts {
-			note(e, p.ID, p.Circuit.Name, p.Held)
+			note(p.ID, p.Circuit.Name, p.Held)
 		}
+		h.lines[e] = lines
 	}
 }
 
-// tellers returns who speaks for each part. Around a takeover two managers tell of it, and the one that measured more counts.
-func (h *sums) tellers() map[part]teller {
-	chosen := make(map[part]teller, len(h.told))
-	for from, sum := range h.told {
-		key, named := part{partKey: from.partKey}, h.enclaves[from.enclave]
-		if i := slices.IndexFunc(named, func(e *state.Enclave) bool { return from.fence <= e.Fence }); i >= 0 { // one that has ended keeps its last fence
-			key.of = named[i]
-		}
-		other, found := chosen[key]
-		if !found || cmp.Or(cmp.Compare(sum.Measured, h.told[other].Measured), cmp.Compare(from.fence, other.fence)) > 0 {
-			chosen[key] = from
+// tellings returns what was told of each enclave. What was told of those that this root has not seen is under their names.
+func (h *sums) tellings() (seen map[*state.Enclave]tellings, unseen map[string]tellings) {
+	seen, unseen = map[*state.Enclave]tellings{}, map[string]tellings{}
+	for _, t := range h.told {
+		named := h.enclaves[t.enclave]
+		if i := slices.IndexFunc(named, func(e *state.Enclave) bool { return t.fence <= e.Fence }); i >= 0 { // one that has ended keeps its last fence
+			seen[named[i]] = append(seen[named[i]], t)
+		} else {
+			unseen[t.enclave] = append(unseen[t.enclave], t)
 		}
 	}
-	return chosen
+	return seen, unseen
 }
 
 // Told reports whether every enclave has told of a second.
@@ -148,9 +135,7 @@ func (d *Draws) Told(s *state.State, second int64) bool {
 
 // hasWordOf waits for the present manager, whose nodes repeat their last seconds to it.
 func (h *sums) hasWordOf(e *state.Enclave) bool {
-	_, told := h.told[teller{partKey{e.Name, wire.Whole}, e.Fence}]
-	_, toldWithoutFence := h.told[teller{partKey{e.Name, wire.Whole}, 0}]
-	return told || toldWithoutFence
+	return h.told[teller{e.Name, e.Fence}].hasWhole() || h.told[teller{e.Name, 0}].hasWhole()
 }
 
 // Second is what was drawn in one second. The record of the past and the counters of energy both come from it.
@@ -171,22 +156,30 @@ func (d *Draws) Second(s *state.State, second int64) Second {
 		drawlog.Second{Number: second, From: s.BookClock().DateOf(1000 * second), Sums: make(map[string]wire.Sum, len(floors)), Unbounded: heard.unbounded},
 		make(map[string]wire.PartSum, len(s.Enclaves)), make([]power.Watts, len(wire.Drawn{}.ByPriority)),
 	}
-	totals, tellers := make(map[string]total, len(floors)), heard.tellers()
-	for key, from := range tellers {
-		sum := heard.told[from]
-		if key.id == wire.Whole {
-			totals[""] = totals[""].with(sum)
-			all.addEnclave(key.enclave, sum, heard.byPriority[from])
-		} else if l, known := heard.lines[key]; known {
-			totals[l.circuit] = totals[l.circuit].with(sum)
+	totals := make(map[string]total, len(floors))
+	leases := map[string]power.Watts{} // of the lines that nobody has told of
+	add := func(l line, told tellings) (found bool) {
+		sum, from := told.of(l.id)
+		if from == nil {
+			return false
+		}
+		if totals[l.circuit] = totals[l.circuit].with(sum); l.id == wire.Whole {
+			all.addEnclave(from.enclave, sum, from.byPriority)
+		}
+		return true
+	}
+	seen, unseen := heard.tellings()
+	for e, lines := range heard.lines {
+		told := seen[e]
+		for _, l := range lines {
+			if !add(l, told) {
+				leases[l.circuit] += l.held
+				all.Unbounded = all.Unbounded || heard.floors == nil
+			}
 		}
 	}
-	leases := map[string]power.Watts{} // of the lines that nobody has told of
-	for key, l := range heard.lines {
-		if _, told := tellers[key]; !told {
-			leases[l.circuit] += l.held
-			all.Unbounded = all.Unbounded || heard.floors == nil
-		}
+	for _, told := range unseen {
+		add(line{id: wire.Whole}, told)
 	}
 	for name, now := range floors {
 		then, known := heard.floors[name]

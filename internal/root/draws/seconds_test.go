@@ -1,11 +1,13 @@
 package draws
 
 import (
+	"fmt"
 	"testing"
 
 	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/state"
+	"wattlease/internal/testutil/allocated"
 )
 
 func TestABaseCountsAsUnmeasuredOnlyOnceAClusterHasJoined(t *testing.T) {
@@ -120,5 +122,39 @@ func TestAMachineThatMayHaveNoLimitIsUnmeasuredAtAllThatItCanDraw(t *testing.T) 
 		if sum.Unmeasured != before[name].Unmeasured+2000 {
 			t.Errorf("the sum of %q was %v, and is %v", name, before[name], sum)
 		}
+	}
+}
+
+// The leader adds up each second on the loop that renews the leases.
+func TestASecondTakesLittleMemoryForEachPart(t *testing.T) {
+	const enclaves, circuits = 64, 64
+	s := state.New()
+	limits := state.Limits{Min: 1000, Max: 3000, MinEnclave: 1, MaxEnclave: circuits, EnclaveSize: circuits}
+	s.Apply(1, state.Command{Genesis: &state.Genesis{Limits: limits, Cap: 10_000_000, Nodes: "e[01-64]n[01-64]"}})
+	for c := 1; c <= circuits; c++ { // each has a node of every enclave
+		s.Apply(uint64(1+c), state.Command{Request: &state.Request{Kind: state.AddCircuit, Name: fmt.Sprint("c", c), Nodes: fmt.Sprintf("e[01-64]n%02d", c), Watts: 200_000}})
+	}
+	var words []*wire.Drawn
+	for _, e := range s.Enclaves {
+		word := drawn(e.Name, 2000*circuits, 0, 1000*circuits)
+		for _, p := range e.Parts {
+			word.Parts = append(word.Parts, wire.PartSum{Part: p.ID, Sum: wire.Sum{Measured: 2000}, Floors: 1000})
+		}
+		words = append(words, word)
+	}
+	var d Draws
+	var second Second
+	bytes := allocated.By(func() {
+		d.Begin(s, 1)
+		for _, word := range words {
+			d.Hear(word)
+		}
+		second = d.Second(s, 1)
+	})
+	if got := second.Sums["c7"]; len(words) != enclaves || got != (wire.Sum{Measured: 2000 * enclaves}) {
+		t.Errorf("a circuit in %d enclaves drew %+v", len(words), got)
+	}
+	if each := bytes / (enclaves * circuits); each > 250 {
+		t.Errorf("a part takes %d bytes", each)
 	}
 }

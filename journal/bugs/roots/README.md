@@ -75,6 +75,7 @@
 - [Slow disks deposed the leader](slow-disks-depose-the-leader.md)
 - [One slow disk kept elections from ending](slow-voter-no-leader.md)
 - [Roots took sound peers for a fork](sound-peers-taken-for-a-fork.md)
+- [Adding up each second filled the leader's loop](spanning-circuits-shut-out-a-lowering.md)
 - [A root advised `--without` during a plain restart](ticket-brings-wrong-advice.md)
 - [Two empty roots of four waited, where one empty and one dead went on](two-empty-roots-of-four-wait.md)
 - [Withdrawn roots outvoted the only later disks](withdrawn-roots-outvote-later-disks.md)
