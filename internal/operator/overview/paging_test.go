@@ -13,9 +13,11 @@ import (
 )
 
 func sifting(records []billing.Record) joblog.Sift {
-	return func(_ joblog.Day, _ func(int64, []byte) bool, take func(*billing.Record)) error {
+	return func(_ joblog.Day, sieve joblog.Sieve, take func(*billing.Record)) error {
 		for _, r := range records {
-			take(&r)
+			if sieve.MayPlace(r.Listing()) {
+				take(&r)
+			}
 		}
 		return nil
 	}
@@ -28,9 +30,9 @@ func TestASearchHoldsOnlyAboutAPageOfADaysRecords(t *testing.T) {
 		order := i * 337 % jobs // each once
 		day = append(day, billing.Record{Label: billing.Label{Key: billing.Key{ID: fmt.Sprint(order), Started: 1}}, Ended: int64(5000 - order), Number: 1})
 	}
-	watched := func(d joblog.Day, mayFit func(int64, []byte) bool, take func(*billing.Record)) error {
+	watched := func(d joblog.Day, sieve joblog.Sieve, take func(*billing.Record)) error {
 		var shown []weak.Pointer[billing.Record]
-		err := sifting(day)(d, mayFit, func(r *billing.Record) {
+		err := sifting(day)(d, sieve, func(r *billing.Record) {
 			shown = append(shown, weak.Make(r))
 			take(r)
 		})
@@ -79,5 +81,36 @@ func TestARunThatEndsBetweenTwoPagesIsListedOnce(t *testing.T) {
 	page(3, []billing.Record{run("b", 0, 0), run("d", 700, 0)}, run("a", 500, 1), run("c", 600, 2), run("e", 600, 3))
 	if listed != "edcba" {
 		t.Errorf("the pages have %s", listed)
+	}
+}
+
+func TestAPageAsksForLittleMoreThanItsOwnRecords(t *testing.T) {
+	const jobs, limit = 1000, 10
+	var day []billing.Record
+	for i := range jobs { // the newest first, with three of each end
+		day = append(day, billing.Record{Label: billing.Label{Key: billing.Key{ID: fmt.Sprint(i), Started: int64(jobs - i)}}, Ended: int64(5000 - i/3), Number: uint64(jobs - i)})
+	}
+	listed, read := 0, 0
+	counted := func(d joblog.Day, sieve joblog.Sieve, take func(*billing.Record)) error {
+		return sifting(day)(d, sieve, func(r *billing.Record) {
+			read++
+			take(r)
+		})
+	}
+	for query := (api.RunQuery{Limit: limit}); listed == 0 || query.After != ""; {
+		search, err := NewSearch(query, jobs, 0)
+		if err != nil || search.Gather(nil, nil, []joblog.Day{0}, counted) != nil || search.HideLastRecord(nil, nil, []joblog.Day{0}, counted) != nil {
+			t.Fatal(err)
+		}
+		found := search.Answer(joblog.Extent{})
+		for _, r := range found.Runs {
+			if listed++; r.ID != fmt.Sprint(listed-1) {
+				t.Fatalf("job %s is in place %d", r.ID, listed)
+			}
+		}
+		query.After = found.Next
+	}
+	if listed != jobs || read > 3*jobs {
+		t.Errorf("the pages have %d of %d jobs, and read %d records", listed, jobs, read)
 	}
 }

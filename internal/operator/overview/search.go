@@ -104,12 +104,10 @@ func (s *Search) fits(r *billing.Record) bool {
 // Gather fills the page. unsaved has the runs that no record shows as they are, and moved
 // those whose records are not under the day of their first end.
 func (s *Search) Gather(unsaved, moved []billing.Record, days []joblog.Day, sift joblog.Sift) error {
-	byDay, changed, read := map[joblog.Day][]placedRun{}, map[billing.Key]bool{}, map[joblog.Day]bool{}
+	byDay, changed, read := map[joblog.Day]shortlist{}, map[billing.Key]bool{}, map[joblog.Day]bool{}
 	file := func(day joblog.Day, r *billing.Record) {
-		if r.Listing().Number > s.saved {
-			day = unsavedDay
-		}
-		byDay[day] = s.shortlist(byDay[day], placedRun{placeOf(day, r), r})
+		day = s.groupOf(day, r.Listing())
+		byDay[day] = s.shortlisted(byDay[day], placedRun{placeOf(day, r), r})
 	}
 	for _, runs := range [][]billing.Record{unsaved, moved} { // not joined, since all searches share unsaved
 		for _, r := range runs {
@@ -134,7 +132,14 @@ func (s *Search) Gather(unsaved, moved []billing.Record, days []joblog.Day, sift
 			if read[day] || day != group && !mayHaveNew || day < joblog.DayOf(s.query.Since) {
 				continue
 			}
-			err := sift(day, s.mayFit, func(r *billing.Record) {
+			mayPlace := func(l billing.Listing) bool {
+				group := s.groupOf(day, l)
+				if group == unsavedDay {
+					return s.after.day == unsavedDay
+				}
+				return l.Ended >= byDay[group].oldest && (group < s.after.day || group == s.after.day && l.Ended <= s.after.ended)
+			}
+			err := sift(day, joblog.Sieve{MayPlace: mayPlace, MayFit: s.mayFit}, func(r *billing.Record) {
 				if s.fits(r) && !changed[r.Key] {
 					file(day, r)
 				}
@@ -143,7 +148,7 @@ func (s *Search) Gather(unsaved, moved []billing.Record, days []joblog.Day, sift
 				return err
 			}
 		}
-		s.add(byDay[group])
+		s.add(byDay[group].runs)
 		delete(byDay, group)
 	}
 	return nil
@@ -166,9 +171,10 @@ func (s *Search) HideLastRecord(unsaved, moved []billing.Record, days []joblog.D
 			look(&records[i])
 		}
 	}
-	for _, day := range days {
+	sieve := joblog.Sieve{MayPlace: func(l billing.Listing) bool { return last < l.Number && l.Number <= s.saved }, MayFit: s.mayFit}
+	for _, day := range slices.Backward(days) {
 		if day >= joblog.DayOf(s.query.Since) {
-			if err := sift(day, s.mayFit, look); err != nil {
+			if err := sift(day, sieve, look); err != nil {
 				return err
 			}
 		}
@@ -182,15 +188,31 @@ func (s *Search) next() string {
 	return fmt.Sprintf(placeFormat, s.after.day, s.after.ended, s.after.started, s.after.id, s.saved, s.today)
 }
 
-// shortlist adds a run to those of one day that the page may have. One more than fit shows that there is a next page.
-func (s *Search) shortlist(runs []placedRun, r placedRun) []placedRun {
+// groupOf returns the day under which a record of some day is listed.
+func (s *Search) groupOf(day joblog.Day, l billing.Listing) joblog.Day {
+	if l.Number > s.saved {
+		return unsavedDay
+	}
+	return day
+}
+
+// shortlist has the runs of one day that the page may have.
+type shortlist struct {
+	runs   []placedRun
+	oldest int64 // no run that ended before this is needed
+}
+
+// shortlisted adds a run. One more than fit shows that there is a next page.
+func (s *Search) shortlisted(list shortlist, r placedRun) shortlist {
 	if s.after.compare(r.place) >= 0 {
-		return runs
+		return list
 	}
-	if needed := s.query.Limit + 1; len(runs) == 2*needed {
-		runs = inOrder(runs)[:needed]
+	if needed := s.query.Limit + 1; len(list.runs) == 2*needed {
+		list.runs = inOrder(list.runs)[:needed]
+		list.oldest = list.runs[needed-1].ended
 	}
-	return append(runs, r)
+	list.runs = append(list.runs, r)
+	return list
 }
 
 func inOrder(runs []placedRun) []placedRun {

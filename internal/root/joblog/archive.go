@@ -81,7 +81,7 @@ type contents struct {
 	head
 	failure
 	jobs   table // jobKey to storedRecord
-	ended  table // the day, then jobKey, to nothing
+	ended  table // the day, then jobKey, to an indexValue
 	totals table // totalsKey to storedTotals
 	feed   table // a place to 'j' and a jobKey, 't' and a totalsKey, or 'p' and a pageKey
 	book   table // a sequence number to one of formerBook.pieces
@@ -267,7 +267,7 @@ func (c *change) insert(r billing.Record) {
 	value := encode(storedRecord{Place: c.publish('j', key, r.Number), Record: r})
 	c.Bytes += len(value)
 	c.jobs.put(key, value)
-	c.ended.put(endedKey(&r), nil)
+	c.ended.put(endedKey(&r), indexValue(&r))
 	if hasMoved(&r) {
 		c.meta.put(movedKey(r.Key), nil)
 	}

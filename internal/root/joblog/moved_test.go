@@ -1,6 +1,7 @@
 package joblog
 
 import (
+	"fmt"
 	"slices"
 	"sync"
 	"testing"
@@ -54,7 +55,7 @@ func TestASearchFindsARecordThatGoesToADayWhichItHasRead(t *testing.T) {
 	must(0, k.Search(func(extent Extent, sift Sift) error {
 		found = nil
 		for _, day := range slices.Backward(extent.Days) {
-			err := sift(day, func(int64, []byte) bool { return true }, func(r *billing.Record) {
+			err := sift(day, Sieve{}, func(r *billing.Record) {
 				if r.ID == "7" {
 					found = append(found, *r)
 				}
@@ -68,5 +69,25 @@ func TestASearchFindsARecordThatGoesToADayWhichItHasRead(t *testing.T) {
 	}))
 	if len(found) != 1 || found[0].Number != later.Number {
 		t.Errorf("it found %+v", found)
+	}
+}
+
+func TestASearchReadsOnlyTheRecordsThatItStillNeedsAndThoseOfTheLastRelease(t *testing.T) {
+	k, a := newKeeper(t)
+	var records []billing.Record
+	for i := range 4 * firstRound {
+		r := numbered(ended(fmt.Sprint(i), 100, "ana", 1), uint64(1+i), 0)
+		r.Ended += int64(i)
+		records = append(records, r)
+	}
+	must(a.save(news{records: records}, 0))
+	must(0, a.update(func(c *change) { c.ended.put(endedKey(&records[0]), nil) }))
+	newest, read := records[len(records)-10].Ended, map[string]bool{}
+	sieve := Sieve{MayPlace: func(l billing.Listing) bool { return len(read) == 0 && l.Ended <= newest }}
+	must(0, k.Search(func(_ Extent, sift Sift) error {
+		return sift(100, sieve, func(r *billing.Record) { read[r.ID] = true })
+	}))
+	if len(read) > 2*firstRound || !read["0"] || !read[records[len(records)-10].ID] || read[records[len(records)-9].ID] {
+		t.Errorf("it read %d records", len(read))
 	}
 }

@@ -78,7 +78,7 @@ func (k *Keeper) FromEarlierEpochs(since int64) (all []billing.Record, _ error) 
 		for _, day := range extent.Days {
 			if err == nil && day >= DayOf(time.UnixMilli(since)) {
 				var found []billing.Record
-				err = sift(day, func(int64, []byte) bool { return true }, func(r *billing.Record) {
+				err = sift(day, Sieve{}, func(r *billing.Record) {
 					if epochOf(r.Number) < epoch && r.Ended > since {
 						found = append(found, *r)
 					}
