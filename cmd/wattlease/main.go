@@ -31,6 +31,7 @@ func run() int {
 	defer stop()
 	parser := kong.Must(newCommands(),
 		kong.Name("wattlease"),
+		flags.Lengths,
 		kong.Description(description),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
 		kong.BindTo(ctx, (*context.Context)(nil)))

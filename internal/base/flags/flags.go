@@ -5,8 +5,11 @@ import (
 	"fmt"
 	"reflect"
 	"strings"
+	"time"
 
 	"github.com/alecthomas/kong"
+
+	"wattlease/internal/base/calendar"
 )
 
 // Parse also refuses what kong would take in silence. Of a flag that is given twice it keeps the
@@ -33,6 +36,20 @@ func Parse(parser *kong.Kong, args []string) (*kong.Context, error) {
 	}
 	return command, nil
 }
+
+// Lengths lets every flag for a length of time take what a limit's does, such as 2d or 90min.
+var Lengths = kong.TypeMapper(reflect.TypeFor[time.Duration](), kong.MapperFunc(func(ctx *kong.DecodeContext, target reflect.Value) error {
+	var text string
+	if err := ctx.Scan.PopValueInto("length", &text); err != nil {
+		return err
+	}
+	length, err := time.ParseDuration(text) // a command has its own words for one that is negative
+	if err != nil {
+		length, err = calendar.ParseLength(text)
+	}
+	target.SetInt(int64(length))
+	return err
+}))
 
 func isBlank(target reflect.Value) bool {
 	return target.Kind() == reflect.String && strings.TrimSpace(target.String()) == ""

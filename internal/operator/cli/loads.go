@@ -73,7 +73,7 @@ type loadSetCmd struct {
 	changing
 	Name     string         `arg:"" help:"The load, which may be new."`
 	Power    []string       `arg:"" name:"reading" help:"What it draws, with its unit."`
-	TTL      *time.Duration `name:"ttl" placeholder:"60s" help:"How long after a reading the fallback must be in force, or 0 for never. Cuts begin 10 to 12 s earlier, so give 12s more than the longest time between readings. As before by default."`
+	TTL      *time.Duration `name:"ttl" placeholder:"60s" help:"How long after a reading the fallback must be in force, or 0 for never. Cuts begin 10 s and the devices' settle earlier, so give that much more than the longest time between readings: 12s, or 16s on redfish. As before by default."`
 	Fallback *string        `placeholder:"POWER" help:"What it counts for after that, unless its last reading is more. As before by default."`
 }
 

@@ -76,7 +76,7 @@ func (s *Summary) mostDrawn(n *state.Node) power.Watts {
 	return most
 }
 
-// overdrawnUnder returns the nodes that were last seen above their grants in the circuits of those limits, or anywhere if there are none.
+// overdrawnUnder returns the nodes that were last seen above their grants in the circuits of those limits, or anywhere if there are none. A site knows only their halls.
 func overdrawnUnder(s *state.State, limits []state.AwaitedLimit) (nodes []string) {
 	awaited := map[*state.Circuit]bool{}
 	for _, l := range limits {
@@ -89,6 +89,19 @@ func overdrawnUnder(s *state.State, limits []state.AwaitedLimit) (nodes []string
 		}
 		if under {
 			nodes = append(nodes, n.Name)
+		}
+	}
+	if len(limits) > 0 {
+		return nodes
+	}
+	for _, stray := range s.Strays() {
+		if stray.Overdraw != 0 {
+			nodes = append(nodes, stray.Node)
+		}
+	}
+	for _, e := range s.Enclaves {
+		if e.Hall != nil && e.Hall.Terms.Overdrawn > 0 {
+			nodes = append(nodes, e.Name)
 		}
 	}
 	return nodes

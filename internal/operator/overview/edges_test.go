@@ -1,6 +1,8 @@
 package overview
 
 import (
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -93,5 +95,32 @@ func TestMoreHoursOfAHiddenLimitArePreviewedWhenTheyFirstBind(t *testing.T) {
 	p := d.Preview(&state.Request{Kind: state.ChangeLimit, Name: "nights", Times: &state.Times{Daily: &calendar.Hours{Start: 3600, End: 10_800}}, Now: now}, nil)
 	if len(p.Effects) != 3 || p.At.Unix() != aMidnight+30*86_400+7200 {
 		t.Errorf("got %+v", p)
+	}
+}
+
+func TestAJobCheckPlaysOnlyTheLimitsThatMayBeItsWorst(t *testing.T) {
+	d := crowded("1", "2", "3")
+	own := &state.Circuit{ListedCircuit: state.ListedCircuit{Name: "own"}}
+	limit := func(hour int64, circuit string, watts power.Watts) {
+		times := state.Times{From: aMidnight + 3600*hour, Until: aMidnight + 3600*hour + 600}
+		d.Schedule.Limits = append(d.Schedule.Limits, state.NamedLimit{Name: fmt.Sprint(hour), Circuit: circuit, Watts: watts, Times: times})
+	}
+	for i, watts := range []power.Watts{50_000, 45_000, 55_000, 45_000} {
+		limit(int64(1+i), "", watts)
+	}
+	limit(5, "other", 10_000)
+	limit(6, "own", 10_000)
+	d.Schedule = d.Schedule.During(calendar.Period{From: aMidnight, Until: aMidnight})
+	d.Schedule.Now = d.Schedule.Window
+	var hours []int64
+	for _, then := range d.hardestFor(group{{circuit: own}}, d.comingLows(86_400)) {
+		hours = append(hours, (then.Schedule.Window.From-aMidnight)/3600)
+	}
+	if !slices.Equal(hours, []int64{2, 6}) {
+		t.Errorf("it plays the hours %v", hours)
+	}
+	check, err := d.CheckJob([]string{d.members[0].name}, 3000, power.Normal, 86_400)
+	if err != nil || check.Coming == nil || check.Coming.From.Unix() != aMidnight+2*3600 {
+		t.Errorf("got %+v, %v", check, err)
 	}
 }

@@ -48,7 +48,7 @@ func (d *Detail) CheckJob(names []string, want power.Watts, priority power.Prior
 		return check, nil
 	}
 	worst := check.Now
-	for _, then := range d.comingLows(within) {
+	for _, then := range d.hardestFor(nodes, d.comingLows(within)) {
 		outlook, short := d.outlook(c, then)
 		check.PowerShort = check.PowerShort || short
 		if outlook.GetsW < worst.GetsW {
@@ -125,6 +125,59 @@ func (d *Detail) comingLows(within int64) (lows []Stamp) {
 		lows = append(lows, then)
 	}
 	return lows
+}
+
+// bounds are the limits of one time, as far as they can differ from another's.
+type bounds struct {
+	ceiling, fromSite power.Watts
+	own, others       []power.Watts // the named limits on circuits that have some of a job's nodes, and on the rest
+}
+
+// leavesNoMoreThan reports whether the job gets at most what it does under other bounds. A lower limit on a circuit of other
+// nodes frees watts for it. One on a circuit of its own may do either, if other jobs are there too.
+func (b bounds) leavesNoMoreThan(other bounds) bool {
+	for i, limit := range b.others {
+		if limit < other.others[i] {
+			return false
+		}
+	}
+	return b.ceiling <= other.ceiling && b.fromSite <= other.fromSite && slices.Equal(b.own, other.own)
+}
+
+// hardestFor leaves out the times that cannot be the worst for a job on some nodes, since each takes a second to play on the largest machines.
+func (d *Detail) hardestFor(nodes group, times []Stamp) (hardest []Stamp) {
+	isOwn := map[string]bool{}
+	for _, n := range nodes {
+		for c := range n.circuit.Outward() {
+			isOwn[c.Name] = true
+		}
+	}
+	var all []bounds // now, and at each time
+	for _, then := range append([]Stamp{d.Stamp}, times...) {
+		site := d.siteModelBeside(d.siteModelAt(then.Schedule.Window.From), then.Schedule.Loaded)
+		b := bounds{ceiling: then.Ceiling(), fromSite: site.sure}
+		if site.rivals != nil {
+			b.fromSite += site.rivals.Room
+		}
+		for _, l := range d.Schedule.Limits {
+			switch _, lowest := then.Schedule.LowestOn(l.Circuit); {
+			case isOwn[l.Circuit]:
+				b.own = append(b.own, lowest)
+			case l.Circuit != "":
+				b.others = append(b.others, cmp.Or(lowest, power.Max))
+			}
+		}
+		all = append(all, b)
+	}
+	for i, then := range times {
+		b, earlier, later := all[i+1], all[:i+1], all[i+2:]
+		asHard := func(other bounds) bool { return other.leavesNoMoreThan(b) }
+		harder := func(other bounds) bool { return asHard(other) && !b.leavesNoMoreThan(other) }
+		if !slices.ContainsFunc(earlier, asHard) && !slices.ContainsFunc(later, harder) {
+			hardest = append(hardest, then)
+		}
+	}
+	return hardest
 }
 
 // sitesStarts returns the seconds at which a hall will get less from its site, as far as it knows.
