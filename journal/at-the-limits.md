@@ -72,7 +72,7 @@ Three roots on four cores had generated files of about 900 MB, with 13 months of
 
 A root lets each caller rest for as long as its last answer took, so a search that follows another includes that. These are open:
 
-- **Each page of a search reads its whole day,** since the file has no index by the end. An index is a change of format.
+- **Each page of a search reads its whole day,** since the file has no index by the end. That has [a fix now](bugs/bills/page-of-a-search-reads-its-day.md).
 - **The leader changed once during that CSV,** which ended it. Three roots shared the four cores, and a search takes four. It was not traced.
 - **Dropping such a day is one write of about 13 s,** and of 500 MB of memory. `job show` passed its timeout meanwhile. The cap did not wait.
 - **A restore leases nothing until the records are in.** By itself that takes 27 s of a core, of which half is the inserts, a sixth checks of the file's pages, and an eighth decoding.

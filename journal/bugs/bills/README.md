@@ -212,3 +212,4 @@ Most of these entries patch the design of f1db4f7, in which every root worked ou
 - [After a restore, `job end` billed until the call with no gap](end-on-trust.md)
 - [A run that spanned two months' ends was cut only at the later](two-months-in-one-record.md)
 - [Two pods' ends were missed in outages](pods-ends-in-outages.md)
+- [Each page of a search read its whole day](page-of-a-search-reads-its-day.md)

@@ -8,6 +8,6 @@
 
 **Fix.** The archive shows a search one record at a time, and the search keeps at most two pages of them. The leader grows by 110 to 150 MB. The refusal says so if part of the 35 days has no records.
 
-**What is left.** Each page still reads its whole day, and [one election remained](../../at-the-limits.md#a-full-jobsdb).
+**What is left.** Each page still read its whole day, [until later](page-of-a-search-reads-its-day.md), and [one election remained](../../at-the-limits.md#a-full-jobsdb).
 
 **Tests.** `TestASearchHoldsOnlyAboutAPageOfADaysRecords`, and `TestAFloodOfJobsOrNamesTakesBoundedRoom` for what the file lacks.

@@ -105,3 +105,4 @@
 - [A site said that its cap was not in force, though a hall had made room for its own load](site-over-though-its-hall-has-paid.md)
 - [A late summary undid a hall's leaving](late-summary-undoes-a-leaving.md)
 - [A hall of 0.5.0 was served, though its loads were not counted](old-hall-is-served.md)
+- [A site's cap did not name the hall that it waited for](site-waits-for-the-wrong-hall.md)

@@ -86,3 +86,4 @@
 - [`why`, `status` and `circuit list` named the wrong cause](wrong-cause-named.md)
 - [The page said less than the command line, or something else](page-says-less-than-the-command-line.md)
 - [The shorter manual disagreed with itself, and had lost some limits](shorter-manual-disagreed.md)
+- [`job check` took no days, and played every coming limit](job-check-plays-every-limit.md)
