@@ -191,6 +191,7 @@ day; [docs/performance.md](../docs/performance.md) has the current ones.
 | | [promise-check-roots](promise-check-roots.md) | Do they while roots restart, join and leave? |
 | | [promise-check-halls](promise-check-halls.md) | Do they at a site with halls? |
 | | [promise-check-0.6](promise-check-0.6.md) | Do they with even roots, meters, BMCs and quarantines? |
+| | [promise-check-0.7](promise-check-0.7.md) | Do they after the fixes to halls, meters, BMCs and bills? |
 | | [last-sweep](last-sweep.md) | What did the last sweep of seeds and removals find? |
 | | [reviewed-checks](reviewed-checks.md) | Are the tests and checkers that fixes changed as strict as before? |
 

@@ -1,0 +1,40 @@
+# The promises after 0.6.0, checked against a record
+
+A model that wrote none of the product brought [`promisecheck`](../tools/promisecheck/README.md) into the repository, and ran it for an hour on fresh seeds.
+The copy that it started from had no halls, meters or BMCs, so those cases were written anew. They cover less than those of [the last check](promise-check-0.6.md), which also had circuits' meters, feeds and stuck BMCs.
+
+**It found no new bug.** No run passed a cap, a circuit's limit, a hall's or a site's ceiling or a meter's, lost or reordered a change, or had wrong energy in a bill.
+The runs were of 41bfba6f and 92befba8a, so they say nothing of later fixes. The host was crowded, and most runs had one or two cores.
+
+## What ran
+
+| Cases | Passed | Did not pass |
+|---|---|---|
+| `halls-calm`, `halls`, `halls-holds`, `halls-restore` | 8 | 1, by a mistake of the checker |
+| `meter-calm`, `meter`, `meter-bmcs-calm`, `meter-site` | 5 | 1, as roots were slow to start |
+| `bmcs-calm`, `bmcs-boot`, `bmcs` | 7 | |
+| `ops*`, `quarantine*`, `shares*` and `books*` at 512 nodes | 7 | 2 failed, and 4 were not judged |
+| `ops-mixed*` and `books-upgrade`, beside 0.6.0 | 3 | |
+| `chaos`, `chaos-site` | 2 | 1 was not judged |
+| `ops-loops`, `ops-full`, `ops-full-holds` and `books-full-restore`, at 9,600 nodes on six cores | 1 | 3, with gaps in bills |
+| The six selftests | 6 | |
+
+Two more runs ended in a crash of the checker, which was mended. In the first runs of `halls-holds` and `bmcs`, the nodes never came within 1% of the ceiling, so those say little. In the second of `halls-holds` they did for 3 s.
+
+## What did not pass
+
+| Finding | Seen in | What it is |
+|---|---|---|
+| Gaps of up to 5 s in bills, with no listed cause | `quarantine-calm` 7113, `ops-full` 7301, `books-full-restore` 7302, `ops-full-holds` 7305 | The agents were short of CPU. Wherever the two were compared, they had waited for one for longer than the gap. **So gaps at 9,600 nodes are not judged** |
+| Two leaders differ on an ended run: its peak by 1 to 4 W, and once `corrected`. Its energy is the same | `books-full-restore` 7302 | **Open, and not traced.** 0.6.0 also raised peaks under a new leader. Only the first run that differs is printed |
+| A higher maximum for quarantined nodes had no outcome for 19 s, until some seconds after they had stopped overdrawing | `quarantine-calm` 7113 | As in 0.6.0. The bound of 10 s is the checker's own |
+| Three of four roots did not answer within 15 s of a power cut | `meter-site` 7215 | They took 6 to 17 s to log their first lines, and then elected a leader in 2 s. Another cluster's roots were slow at the same time, so it was probably the host's disk. Not traced |
+| `job set` refused a maximum under the minimum of a job on the same node | `ops-calm` 7122 | The manual says so, and the model lacked the rule |
+| A restored site used too little of its cap | `halls-restore` 7214 | The checker had left the feed at the cap of the restore, so its later caps were refused |
+
+## Changes to the checker
+
+- Roots are created with `--cap`, and restored with `--live`.
+- The model accepts the refusal of `job set` above, if its own state has such a pair of jobs. That is the only check that was loosened.
+- Busy managers now raise their priority, which starved the checker: five of its first six runs were not judged. It now runs above them.
+- Long functions were split for the linter. The selftests passed after that.
