@@ -13,4 +13,4 @@
 
 **Cost.** A new field in tickets and in format 7. A hall of 0.6.0 gets no spare, so its ticket still ends only with `hall remove`.
 
-**Tests.** `TestAHallWithNewKeysTakesItsTicketsSpareAndNoEarlierKey` and `TestAHallsSpareKeyEndsItsEarlierOnes`.
+**Tests.** `TestAHallWithNewKeysTakesItsTicketsSpareAndNoEarlierKey` and `TestAHallsSpareKeyEndsItsEarlierOnes`. On real processes, `old-keys-borrow-for-a-hall` has two changes of keys, a restore of the site and a thief.
