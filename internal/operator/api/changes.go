@@ -290,7 +290,7 @@ type EndedJob struct {
 // CreateToken makes an account.
 type CreateToken struct {
 	Change
-	Name   string `json:"name" pattern:"^[A-Za-z0-9][A-Za-z0-9._@-]{0,62}$" patternDescription:"1 to 63 letters, digits and ._@-"`
+	Name   string `json:"name" pattern:"^[A-Za-z0-9][A-Za-z0-9._@-]{0,63}$" patternDescription:"1 to 64 letters, digits and ._@-"`
 	Role   string `json:"role" enum:"researcher,viewer,scheduler,power,meter,grid,operator,admin"`
 	SHA256 string `json:"sha256" pattern:"^[0-9a-f]{64}$" doc:"Hash of the token, which the client draws at random and never sends"`
 
@@ -306,7 +306,7 @@ type ConfirmTokens struct {
 // RevokeToken ends an account.
 type RevokeToken struct {
 	Change
-	Name string `json:"name" minLength:"1" maxLength:"63" doc:"A token's name; user:NAME for a person's sessions, or user:* for everybody's"`
+	Name string `json:"name" minLength:"1" maxLength:"64" doc:"A token's name; user:NAME for a person's sessions, or user:* for everybody's"`
 }
 
 // Saved answers a change that a majority of roots has on disk, or a dry run.

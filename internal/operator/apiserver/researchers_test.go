@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"wattlease/internal/operator/api"
+	"wattlease/internal/testutil/clustertest"
 )
 
 func (r rig) startJob(user, id, name, nodes string, limits api.JobRange) {
@@ -193,5 +194,14 @@ func TestResearchersCannotUseUpTheRoomOfOtherRoles(t *testing.T) {
 		if served < 1000 || served > 3000 {
 			t.Errorf("%d of their 4,800 calls were served", served)
 		}
+	})
+}
+
+func TestAUserWithTheLongestNameCanHaveAToken(t *testing.T) {
+	clustertest.Virtual(t, func(t *testing.T) {
+		r, user := start(t), strings.Repeat("x", 53)+"@kubernetes"
+		must(r.Admin.StartJob(t.Context(), api.StartJob{JobNotice: api.JobNotice{ID: "7", Nodes: "n001", JobOwner: api.JobOwner{User: user}}}))
+		r.want(1, r.Token(user, api.RoleResearcher), "/v1/job?id=7", "", http.StatusOK, user)
+		must(r.Admin.RevokeToken(t.Context(), api.RevokeToken{Name: user}))
 	})
 }

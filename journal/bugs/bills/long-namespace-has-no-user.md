@@ -10,4 +10,4 @@
 
 **Tests.** `TestEachNamespaceHasAUserOfItsOwn`; on real processes `long-namespace-has-no-user`.
 
-**Cost.** A token's name has at most 63 characters, so a namespace of just 53 can have no researcher's token.
+**A second try.** A token's name had at most 63 characters, so a namespace of just 53 could still have no researcher's token. It may now have 64, as a user may (`TestAUserWithTheLongestNameCanHaveAToken`).
