@@ -73,7 +73,7 @@ func (s *server) preview(ctx context.Context, q *queued) (api.Saved, error) {
 			saved.Note = cmp.Or(d.StillHeard(names), saved.Note)
 		}
 		saved.Preview = d.Preview(&now.effective, names)
-		saved.Note = overview.JoinNotes(saved.Note, d.NoteOfDepartures(), d.NoteOfDips(&now.effective, names))
+		saved.Note = overview.JoinNotes(saved.Note, d.NoteOfDepartures(), d.NoteOfDips(&now.effective, names, saved.Preview))
 		if !jobReaders.allow(c.Role) {
 			saved.Preview.Effects, saved.Preview.Circuits, saved.Preview.Hidden = []api.Effect{}, nil, true
 		}

@@ -7,6 +7,7 @@ import (
 	"wattlease/internal/base/calendar"
 	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
+	"wattlease/internal/operator/api"
 	"wattlease/internal/protocol/water"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/state"
@@ -192,10 +193,10 @@ func TestAPreviewInADipSaysWhatTheChangeWouldCostAfterIt(t *testing.T) {
 	}
 	cut := state.Request{Kind: state.SetCap, Watts: 60_000}
 	expectAfter(t, d, cut, nil)
-	if note := d.NoteOfDips(&cut, nil); !strings.Contains(note, "30 nodes are in a dip") || !strings.Contains(note, "about 30.0") {
+	if note := d.NoteOfDips(&cut, nil, d.Preview(&cut, nil)); !strings.Contains(note, "30 nodes are in a dip") || !strings.Contains(note, "about 30.0") {
 		t.Errorf("a cut has the note %q", note)
 	}
-	if note := d.NoteOfDips(&state.Request{Kind: state.SetCap, Watts: 91_000}, nil); note != "" {
+	if note := d.NoteOfDips(&state.Request{Kind: state.SetCap, Watts: 91_000}, nil, &api.Preview{}); note != "" {
 		t.Errorf("a raise has the note %q", note)
 	}
 }

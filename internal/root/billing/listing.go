@@ -73,14 +73,11 @@ func (l *Label) visit(list string) {
 
 // nameNodes takes the hostlist of other nodes that a run has, and whether it has never had more.
 func (b *Book) nameNodes(l *Label, list string, most bool) {
-	had := l.AllNodes()
 	if most {
-		l.Members = Shorten(list)
+		list, l.Members = l.Members, Shorten(list)
 	}
 	if b.Format7 {
-		if l.visit(had); !most {
-			l.visit(list)
-		}
+		l.visit(list)
 	}
 }
 
