@@ -47,7 +47,7 @@ func printPreview(p printer, saved api.Saved) {
 	case preview.Displaces:
 		p.linef(displacesText)
 	case len(preview.Effects) == 0:
-		p.linef("no job would lose or gain power")
+		p.linef("no job would lose or gain power, if their wants stay as they are")
 	}
 	printEffects(p, preview.Effects, before, after)
 	if preview.Silent > 0 {

@@ -18,4 +18,4 @@
 
 **Cause.** The page words the API's fields by itself, so it misses those that come later.
 
-**Tests.** `TestThePageSaysWhatTheCommandLineSays` in Chromium, `TestAPreviewInADipSaysWhatTheChangeWouldCostAfterIt`, `TestReadingsNameTheNodesInQuarantine`, `TestTheHistoryGivesTheOldValueOfEachTermThatALimitsChangeNames` and `TestAResearcherFindsItsEndedArrayAndItsJobUnderAReusedID`.
+**Tests.** `TestThePageSaysWhatTheCommandLineSays` in Chromium, `TestAPreviewInADipSaysWhatTheChangeWouldCostAfterIt`, `TestReadingsNameTheNodesInQuarantine`, `TestTheHistoryGivesTheOldValueOfEachTermThatALimitsChangeNames` and `TestAResearcherFindsItsEndedArrayAndItsJobUnderAReusedID`. On real processes, `preview-in-a-dip-costs-nothing`.
