@@ -108,7 +108,9 @@ func (d *dater) addShares(ctx context.Context, records []record) {
 	}
 	_ = readSacctOf(ctx, keys, []string{"AllocTRES%1000"}, nil, func(key recordKey, f []string) { // without them, the dates are still right
 		if r := forgotten[key]; r != nil {
-			r.share = d.sharing.shareOf(r.nodes, allocation{allocated: f[0], perNode: d.sharing.allocations[key.number].perNode})
+			had := d.sharing.allocations[key.number] // only squeue knows what it asked for
+			had.allocated = f[0]
+			r.share = d.sharing.shareOf(r.nodes, had)
 		}
 	})
 }

@@ -36,7 +36,7 @@ func TestARowFromBeforeAResizeHasTheShareOfThatTime(t *testing.T) {
 	seven := job{number: "7", nodes: "n[1-2]"}
 	d := dater{
 		queue:   map[string]queuedJob{"7": {job: seven, start: time.Unix(910, 0)}},
-		sharing: sharing{cpus: map[string]int{"n1": 8, "n2": 8}, allocations: map[string]allocation{"7": {allocated: "cpu=2,node=1", perNode: "gres:gpu:1"}}},
+		sharing: sharing{cpus: map[string]int{"n1": 8, "n2": 8}, allocations: map[string]allocation{"7": {allocated: "cpu=2,node=1", perJob: "gres:gpu:2"}}},
 	}
 	records := []record{{job: seven, key: recordKey{"7", 900}, start: 910, resized: true}}
 	d.addShares(t.Context(), records)

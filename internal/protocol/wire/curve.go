@@ -46,7 +46,7 @@ func (c *codec) curve(curve **water.Curve) {
 			return
 		}
 		last += int64(rise)
-		for i := range more + 1 {
+		for i := 0; c.decoding && i <= more; i++ { // others may be reading a curve that is sent
 			knots[i] = last
 		}
 		knots = knots[more+1:]

@@ -1,9 +1,12 @@
 package wire
 
 import (
+	"sync"
 	"testing"
 
 	"wattlease/internal/base/power"
+
+	"wattlease/internal/protocol/water"
 )
 
 func TestASummaryCarriesTenYearsOfDips(t *testing.T) {
@@ -14,4 +17,14 @@ func TestASummaryCarriesTenYearsOfDips(t *testing.T) {
 	if read, ok := got.(*Summary); err != nil || !ok || read.Shed != sum || read.Unheard != sent.Unheard {
 		t.Errorf("got %+v, %v", got, err)
 	}
+}
+
+// A root sends curves that other goroutines read meanwhile. This fails only under the race detector.
+func TestEncodingACurveOnlyReadsIt(t *testing.T) {
+	shared := new(water.Curve)
+	var encoders sync.WaitGroup
+	for range 2 {
+		encoders.Go(func() { new(Encoder).Append(nil, &Summary{Uses: []Use{{Wants: shared}}}) })
+	}
+	encoders.Wait()
 }

@@ -23,6 +23,7 @@
 - [With distant roots, one death dropped most leases](distant-roots-and-a-kill.md)
 - [A dead name server kept restarted roots out](dns-first-down.md)
 - [An edit of the cluster file lost a list, or went unseen](edits-of-the-cluster-file.md)
+- [Encoding a curve wrote to it](encoding-writes-to-a-shared-curve.md)
 - [A retry after a failed sync could damage `root.db`](failed-sync.md)
 - [The history missed a fall during an election](fall-during-election.md)
 - [`root list` called a distant root missing](far-root-listed-missing.md)
