@@ -22,4 +22,5 @@ Those that only refuse a request, or drop a message that is sent again, are left
 | `maxMissedStarts` | Starts were not dated | It was, and is [gone](bugs/bills/long-names-block-every-list.md) |
 | `bytesPerJob`, `MaxBody` | Every list was refused, for good | [Fixed](bugs/bills/long-names-block-every-list.md) |
 | A BMC's `maxMembers` | Limits and sensors were missed | It was, and is [gone](bugs/machines/long-collections-are-cut-short.md) |
-| `maxBindings`, `maxEndedSpells` | A count that comes over 64 changes of the binding limit late names the cap as its cause. Its energy is right | **Yes** |
+| `maxBindings` | A count that comes over 64 changes late has the cap or an unnamed limit as its cause, [whichever lasted longer](bugs/bills/forgotten-limit-passes-for-the-cap.md) | Partly |
+| `maxEndedSpells` | A count that comes over 128 spells late names the cap for the site or a recovery, or a circuit without its named limit. Its energy is right | **Yes** |

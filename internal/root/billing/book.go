@@ -430,7 +430,7 @@ func (b *Book) Finish(limit string) {
 	b.cutEnded()
 	b.followDates()
 	if limit != b.limitAt(Forever) {
-		b.Bindings = append(slices.Clip(b.Bindings[max(len(b.Bindings)+1-maxBindings, 0):]), binding{b.Now, limit})
+		b.Bindings = append(slices.Clip(b.bindingsWithRoom()), binding{b.Now, limit})
 	}
 	b.forgetOldest()
 }

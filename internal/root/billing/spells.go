@@ -75,6 +75,28 @@ func (b *Book) setSpells(at int64, now []cause.Cause) {
 	}
 }
 
+// someLimit stands for named limits whose names have been forgotten. A record has it under an empty name.
+const someLimit = " "
+
+// bindingsWithRoom joins the two oldest if there is no room for another. They pass for the cap or a limit, whichever lasted longer.
+func (b *Book) bindingsWithRoom() []binding {
+	switch all := b.Bindings; {
+	case len(all) < maxBindings:
+		return all
+	case !b.Format7:
+		return all[1:]
+	default:
+		joined := all[0]
+		if all[2].From-all[1].From > all[1].From-all[0].From {
+			joined.Limit = all[1].Limit
+		}
+		if joined.Limit != "" {
+			joined.Limit = someLimit
+		}
+		return append([]binding{joined}, all[2:]...)
+	}
+}
+
 // boundsAt returns those of some time, for the nodes that a circuit held. That may be "".
 func (b *Book) boundsAt(at int64, circuit string) cause.Bounds {
 	bounds := cause.Bounds{Limit: b.limitAt(at), Circuit: circuit}

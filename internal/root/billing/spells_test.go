@@ -1,10 +1,12 @@
 package billing
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
 	"wattlease/internal/protocol/cause"
+	"wattlease/internal/protocol/wire"
 )
 
 func TestARecordNamesARecoveryForTheTimeThatItLasted(t *testing.T) {
@@ -18,5 +20,19 @@ func TestARecordNamesARecoveryForTheTimeThatItLasted(t *testing.T) {
 	w.pass(2000)
 	if got, want := w.last(job).Holds, []Hold{{Code: cause.Cap, NodeMillis: 6200}, {Code: cause.HoldOff, NodeMillis: 3100}}; !slices.Equal(got, want) {
 		t.Errorf("it was held by %+v", got)
+	}
+}
+
+func TestALateCountDoesNotNameTheCapForALimitThatIsForgotten(t *testing.T) {
+	w := newWorld(t)
+	w.book.Format7 = true
+	first := w.clock.Now
+	for i := range 3 * maxBindings {
+		w.limit = fmt.Sprint("signal-", i)
+		w.entry(func() {})
+		w.pass(1000)
+	}
+	if got := holdOf(w.book.boundsAt(first+500, "").Name(wire.ByCap), 1); got != (Hold{Code: cause.Limit, NodeMillis: 1}) || len(w.book.Bindings) > maxBindings {
+		t.Errorf("the time is put down to %+v, and the book has %d bindings", got, len(w.book.Bindings))
 	}
 }

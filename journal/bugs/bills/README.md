@@ -46,6 +46,7 @@ Most of these entries patch the design of f1db4f7, in which every root worked ou
 - [Three bills were wrong at their edges, with no gap](edges-guessed.md)
 - [A job that ended while no root led paid for the outage](end-in-an-outage.md)
 - [A job whose end was a month's first entry was billed whole in that month](end-just-after-the-month.md)
+- [After a restore, `job end` billed until the call with no gap](end-on-trust.md)
 - [An end with a reason wipes energy that was shown](end-with-reason-wipes-shown-energy.md)
 - [The roots' energy counters did not add up](energy-counters.md)
 - [Energy counters came back lower from a recent copy](energy-from-recent-copy.md)
@@ -55,11 +56,13 @@ Most of these entries patch the design of f1db4f7, in which every root worked ou
 - [The first list hid the time that its jobs had already run](first-list-hides-earlier-time.md)
 - [One flipped bit deleted every job's record](flipped-bit-in-records.md)
 - [A foreign root's records were copied, and waited for](foreign-roots-records.md)
+- [A forgotten limit passed for the cap in a late count](forgotten-limit-passes-for-the-cap.md)
 - [Four scripts failed once in a whole run, and none for the product's fault](four-scripts-on-a-stalled-host.md)
 - [A meter that froze at a likely value was believed](frozen-meter-believed.md)
 - [A frozen meter misses small changes](frozen-meter-misses-small-changes.md)
 - [A frozen part discredited a sound meter](frozen-part-discredits-the-meter.md)
 - [Jobs past one day's room were in no bill](full-day-drops-bills.md)
+- [A list of 100 jobs took 2 GB, and a job with no record was said not to have ended](full-day-swamps-a-search.md)
 - [A list of 100 jobs took 2 GB, and a job with no record was said not to have ended](full-day-swamps-a-search.md)
 - [A guessed end hid the time after it](gap-after-guessed-end.md)
 - [The gap after a guessed end stopped one reading early](gap-ends-a-reading-early.md)
@@ -81,6 +84,7 @@ Most of these entries patch the design of f1db4f7, in which every root worked ou
 - [A kept record was cut at its mean draw, with no gap](kept-record-cut-at-its-mean.md)
 - [A kept record ignored the scheduler's dates](kept-record-ignores-dates.md)
 - [Kept records still ignored dates](kept-records-ignore-more-dates.md)
+- [After a restore, dates could not put a kept record right](kept-records-stay-frozen.md)
 - [A date just before a crash wiped a job's bill](late-copy-wipes-bill.md)
 - [A job that was found late had too low a peak](late-count-misses-peak.md)
 - [A late end notice left a job paying until the month's end](late-end-pays-until-the-months-end.md)
@@ -111,12 +115,16 @@ Most of these entries patch the design of f1db4f7, in which every root worked ou
 - [The roots' records from 0.3.0 differed](old-records-differ.md)
 - [After a restore, `job end` has two meanings](one-call-two-meanings.md)
 - [After a restore, a job that had ended was taken to have run on](outage-revives-ended-job.md)
+- [A parallel job's bill did not name the circuit that set its pace](pace-names-no-circuit.md)
 - [Bills fell behind for good on nodes with a job on each core](packed-nodes-lose-their-bills.md)
+- [Each page of a search read its whole day](page-of-a-search-reads-its-day.md)
+- [A run whose start was dated between two pages was listed twice, or not at all](paged-search-repeats-a-redated-start.md)
 - [A search repeated the runs that ended between its pages](paged-search-repeats-runs.md)
 - [A paused root billed a job the draw before it](paused-root-misdates-tallies.md)
 - [A job's peak was 0.6% above anything that it drew](peak-from-the-job-before.md)
 - [After a restore, a piece of a run took the nodes of the job's next run](piece-takes-later-nodes.md)
 - [A pod in another hall left its job on old nodes](pod-elsewhere-keeps-old-nodes.md)
+- [Two pods' ends were missed in outages](pods-ends-in-outages.md)
 - [Three wrong bills after an outage of the Kubernetes connector](pods-in-an-outage.md)
 - [Restarting agents just after their managers leaves a gap](quick-upgrade-leaves-a-gap.md)
 - [A few seconds of read errors deleted every copy of the records](read-errors-destroy-records.md)
@@ -144,12 +152,14 @@ Most of these entries patch the design of f1db4f7, in which every root worked ou
 - [A restore of many jobs revived them again and again](restore-of-many-jobs-never-settles.md)
 - [A restore shrank the record of a job that had grown](restore-shrinks-grown-record.md)
 - [After a restore, a job lost its bill to a doubt about an earlier one](restore-unbills-the-job-after-a-shrunk-one.md)
+- [After a restore, a job lost its bill to a doubt about an earlier one](restore-unbills-the-job-after-a-shrunk-one.md)
 - [A restore undid an old step of the clocks](restore-undoes-old-clock-step.md)
 - [A restore with no `jobs.db` can give a job too much node time](restore-with-no-file-adds-node-time.md)
 - [After a restore, a host paid again for its guest's time](restored-host-pays-for-guest.md)
 - [A restored job was billed on if its agents had restarted](restored-job-billed-after-reboot.md)
 - [Two records were wrong after a recovery](restored-run-had-ended.md)
 - [Revived sharers stalled all bills](restored-sharers-stall-all-bills.md)
+- [A second restore froze a bill that the first had left short](restores-freeze-a-doubted-share.md)
 - [A second restore froze a bill that the first had left short](restores-freeze-a-doubted-share.md)
 - [A resumed run was billed on the nodes of the job's next run](resumed-run-billed-on-later-nodes.md)
 - [A job that was resumed and then shrank out of a hall pays there](resumed-then-shrunk-pays-in-old-hall.md)
@@ -163,6 +173,7 @@ Most of these entries patch the design of f1db4f7, in which every root worked ou
 - [The manual's restore dropped what running jobs had drawn](running-bill-lost-by-manual.md)
 - [Runs that were dated late, crowded out or in doubt skipped the month's end](runs-skip-the-months-end.md)
 - [Five scripts of bills failed on a crowded host](scripts-on-a-crowded-host.md)
+- [A search missed a job on the nodes that it had left](search-misses-earlier-nodes.md)
 - [A search could skip a run that was corrected into another day](search-skips-a-run-that-changes-days.md)
 - [A second restore gave a job node time that it never had](second-restore-adds-node-time.md)
 - [A second restore asked for a run by its old tag](second-restore-asks-by-an-old-tag.md)
@@ -192,24 +203,14 @@ Most of these entries patch the design of f1db4f7, in which every root worked ou
 - [Time throttled was wrong where a node heard late of a start or an end](throttled-at-edges.md)
 - [A throttled job was called free, and its withheld energy was a guess](throttled-job-called-free.md)
 - [A job that was suspended twice paid on in a hall that it had left](twice-paused-then-shrunk-pays-until-list.md)
+- [A run that spanned two months' ends was cut only at the later](two-months-in-one-record.md)
 - [Nodes went unbilled until their agents were upgraded](unbilled-until-agents-upgrade.md)
+- [A job paid for a whole node beside one whose end had no date](undated-end-bills-a-newer-sharer.md)
 - [A job whose end nobody knew took its successor's energy](undated-run-takes-successors-energy.md)
 - [A neighbour on a node that is not registered voided a job's maximum](unknown-node-voids-a-maximum.md)
 - [`usage` fails while the leader reads a long feed](usage-waits-for-copy.md)
 - [Roots that resumed without a dead one did not switch formats](without-does-not-switch.md)
 - [A restored run had too much of the lost time, or too little](witnesses-of-lost-time.md)
 - [Roots that started years later pushed their records out](years-off-push-out-the-records.md)
-- [After a restore, a job lost its bill to a doubt about an earlier one](restore-unbills-the-job-after-a-shrunk-one.md)
-- [A second restore froze a bill that the first had left short](restores-freeze-a-doubted-share.md)
-- [A list of 100 jobs took 2 GB, and a job with no record was said not to have ended](full-day-swamps-a-search.md)
-- [A search missed a job on the nodes that it had left](search-misses-earlier-nodes.md)
-- [A run whose start was dated between two pages was listed twice, or not at all](paged-search-repeats-a-redated-start.md)
-- [A parallel job's bill did not name the circuit that set its pace](pace-names-no-circuit.md)
 - [A young run's copy kept dates from earlier time](young-copy-blocks-dates.md)
 - [A job that began shortly before a crash had no bill](young-job-lost-in-a-crash.md)
-- [A job paid for a whole node beside one whose end had no date](undated-end-bills-a-newer-sharer.md)
-- [After a restore, dates could not put a kept record right](kept-records-stay-frozen.md)
-- [After a restore, `job end` billed until the call with no gap](end-on-trust.md)
-- [A run that spanned two months' ends was cut only at the later](two-months-in-one-record.md)
-- [Two pods' ends were missed in outages](pods-ends-in-outages.md)
-- [Each page of a search read its whole day](page-of-a-search-reads-its-day.md)
