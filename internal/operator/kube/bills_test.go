@@ -286,6 +286,39 @@ func TestTheNeighbourOfAJobThatVanishedWholePaysItsShareAndHasAGap(t *testing.T)
 	})
 }
 
+// The bookmark goes back, as in a restore, to a time that the second connector never saw. A notice reaches the roots before it knows.
+func TestAJobIsNotDatedBackIntoTimeThatOnlyTheRootsKnow(t *testing.T) {
+	clustertest.Virtual(t, func(t *testing.T) {
+		s := newSite(t)
+		s.startNodes()
+		first := s.connect()
+		time.Sleep(time.Second)
+		gone := s.start(runningPod("a", "x", "n001", 1))
+		time.Sleep(10 * time.Second)
+		old, err := s.cluster.Admin.Accounting(s.Context())
+		s.check(err)
+		time.Sleep(30 * time.Second)
+		s.write(watch.Deleted, gone)
+		time.Sleep(5 * time.Second)
+		pods := []*corev1.Pod{s.start(runningPod("a", "x", "n002", 1))}
+		time.Sleep(15 * time.Second)
+		first.kill()
+		s.connect()
+		time.Sleep(20 * time.Second)
+		_, err = s.cluster.Admin.DateRuns(s.Context(), api.DateRuns{Period: api.Period{From: time.Now().Add(-time.Second), Until: time.Now()}, Runs: []api.DatedRun{}, Bookmark: old.Bookmark})
+		s.check(err)
+		pods = append(pods, s.start(runningPod("a", "x", "n003", 1)))
+		time.Sleep(20 * time.Second)
+		for _, p := range pods {
+			s.write(watch.Modified, finished(p))
+		}
+		time.Sleep(2 * dateEvery)
+		if got := s.billedSeconds("a/job/x"); math.Abs(got-(40+55+20)) > 2 {
+			t.Errorf("it pays for %.1f node-seconds of 115", got)
+		}
+	})
+}
+
 func TestAJobThatAlsoWentOnInAnotherHallIsBilledWhereItRan(t *testing.T) {
 	clustertest.Virtual(t, func(t *testing.T) {
 		s := newSite(t)

@@ -167,9 +167,10 @@ func (t *teller) catchUp(ctx context.Context, bookmark string, offset time.Durat
 	if told.Before(since) {
 		if err := t.recall(ctx, t.server, versionAt{version, told}, t.firstListed()); err != nil && ctx.Err() == nil {
 			t.log.Warn(notRecalled, "from", told, "until", since, "cause", err)
-			if err := t.doubtVanished(ctx, api.Period{From: told, Until: since}); err != nil {
+			if err := t.doubtVanished(ctx, api.Period{From: told, Until: since}, offset); err != nil {
 				return err
 			}
+			t.spareNoticed(since)
 		}
 	}
 	active := t.activeSince(told)
@@ -228,6 +229,7 @@ func (t *teller) date(ctx context.Context, offset time.Duration) error {
 		}
 		return fmt.Errorf("some runs are not dated yet: %w", err)
 	}
+	t.forgetNoticed()
 	if t.bookmark, t.version = bookmark, version; seen {
 		t.coming = t.lastVersion()
 	}
@@ -235,9 +237,10 @@ func (t *teller) date(ctx context.Context, offset time.Duration) error {
 }
 
 // runsOf returns all that some jobs had in a period, and the ids of those that had ended by its end.
-func (js *jobs) runsOf(ids []string, period api.Period, withUnsure bool) (runs []api.DatedRun, ended []string) {
+func (t *teller) runsOf(ids []string, all api.Period, withUnsure bool) (runs []api.DatedRun, ended []string) {
 	for _, id := range ids {
-		own := js.runs(id, period, withUnsure)
+		period := api.Period{From: later(all.From, t.floors[id]), Until: all.Until}
+		own := t.runs(id, period, withUnsure)
 		if len(own) == 0 {
 			continue
 		}

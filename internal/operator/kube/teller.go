@@ -51,6 +51,9 @@ type teller struct {
 	undated map[string]time.Time // and of each whose notice came too late to date it
 	refused map[string]time.Time // and of each whose notice was refused, as during an upgrade of the roots
 	paidUp  map[string]time.Time // when each job may again send a whole burst
+	noticed map[string]bool      // the jobs for which a notice has gone out since the last round of dates
+
+	floors map[string]time.Time // for the next dates, the jobs whose floor is later; see catchUp
 
 	bookmark string    // the last one that this teller saved
 	floor    time.Time // nothing earlier is dated, since the roots may know more of that time
@@ -65,6 +68,7 @@ func newTeller(h *hall, server Server, roots Roots, log *slog.Logger) *teller {
 	return &teller{
 		hall: h, server: server, roots: roots, log: log, queue: workqueue.NewTyped[string](), complaints: rate.Sometimes{Interval: 10 * time.Second},
 		untold: map[string]time.Time{}, telling: map[string]time.Time{}, undated: map[string]time.Time{}, refused: map[string]time.Time{}, paidUp: map[string]time.Time{},
+		noticed: map[string]bool{}, floors: map[string]time.Time{},
 	}
 }
 
@@ -112,7 +116,7 @@ func (t *teller) tell(ctx context.Context, id string) bool {
 	t.marks.Lock()
 	changed, marked := t.untold[id]
 	if delete(t.untold, id); marked {
-		t.telling[id] = changed
+		t.telling[id], t.noticed[id] = changed, true
 	}
 	t.marks.Unlock()
 	if !marked { // the notice before took it up

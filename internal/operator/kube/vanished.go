@@ -3,6 +3,7 @@ package kube
 import (
 	"cmp"
 	"context"
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -56,7 +57,7 @@ func (js *jobs) unsureNodes(having map[*stint]bool) string {
 
 // doubtVanished is for an outage before this process began. The roots' jobs then show, by their shares, on which nodes pods have vanished.
 // A job that has vanished whole is left to the list, which ends it with no date. After a restore, the roots may have its true end.
-func (t *teller) doubtVanished(ctx context.Context, outage api.Period) error {
+func (t *teller) doubtVanished(ctx context.Context, outage api.Period, offset time.Duration) error {
 	known, err := t.roots.Jobs(ctx)
 	if err != nil {
 		return err
@@ -64,7 +65,7 @@ func (t *teller) doubtVanished(ctx context.Context, outage api.Period) error {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, theirs := range known.Jobs {
-		if t.byID[theirs.ID] == nil || theirs.Started.After(outage.Until) {
+		if t.byID[theirs.ID] == nil || theirs.Started.Add(-offset).After(outage.Until) {
 			continue
 		}
 		namespace, _, _ := strings.Cut(theirs.ID, "/")
@@ -79,6 +80,26 @@ func (t *teller) doubtVanished(ctx context.Context, outage api.Period) error {
 		}
 	}
 	return nil
+}
+
+// spareNoticed follows a restore. A notice may have replaced the job that the backup had, and then nothing shows which of its pods
+// this process never saw. So such a job is not dated before the first list, and keeps what the roots' files have of that time.
+func (t *teller) spareNoticed(since time.Time) {
+	t.marks.Lock()
+	defer t.marks.Unlock()
+	for id := range t.noticed {
+		if t.bookmark != "" {
+			t.floors[id] = since
+		}
+	}
+}
+
+// forgetNoticed follows a round of dates that the roots have saved.
+func (t *teller) forgetNoticed() {
+	t.marks.Lock()
+	defer t.marks.Unlock()
+	clear(t.floors)
+	maps.DeleteFunc(t.noticed, func(id string, _ bool) bool { return t.telling[id].IsZero() })
 }
 
 // sharesByNode has the share of all other nodes under "".

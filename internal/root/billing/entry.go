@@ -91,7 +91,7 @@ func (b *Book) Apply(e *Entry) {
 			b.takeList(&i)
 		}
 		if b.gainsFiledBy(&i) {
-			b.Find(i.Key).Filed = b.filed(&i)
+			b.takeFiled(&i)
 		}
 	}
 	b.cutEnded()

@@ -3,12 +3,14 @@ package billing
 import "slices"
 
 // A sum that a file has kept was counted beside the neighbours that the lost log knew of. Dates may show that one of those
-// had ended, or that there was another. Nobody can divide the sum, so it gets a gap for that time, and the nodes are asked again.
+// had ended, that there was another, or that the two had shares. Nobody can divide the sum, so it gets a gap for that time, and the nodes are asked again.
 
 // outdated says where a run's kept sums were counted beside the wrong neighbours.
 type outdated struct {
 	Short regions `cbor:",omitempty"` // one had ended, so the run may owe more
-	Over  regions `cbor:",omitempty"` // there was one more, so it may owe less
+	Over  regions `cbor:",omitempty"` // there was one more, or one with a share, so it may owe less
+
+	Undivided bool `cbor:",omitempty"` // they have no shared time
 }
 
 // filed returns the time for which the lost log took the run to last.
@@ -29,6 +31,11 @@ func (b *Book) gainsFiledBy(i *Inheritance) bool {
 	return r.Filed == Period{} || i.Number != 0 && r.Filed != b.filed(i)
 }
 
+func (b *Book) takeFiled(i *Inheritance) {
+	r := b.Find(i.Key)
+	r.Filed, r.Outdated.Undivided = b.filed(i), i.Shared == 0 && i.Measured > 0
+}
+
 // reviewKeptSums follows a scheduler's list or its dates.
 func (b *Book) reviewKeptSums() {
 	if !b.Format7 || !b.Inheriting() {
@@ -41,9 +48,10 @@ func (b *Book) reviewKeptSums() {
 	for _, r := range runs {
 		b.outdate(r, b.goneEarlier(r), func(o *outdated) *regions { return &o.Short })
 		b.outdate(r, b.unheardOf(r), func(o *outdated) *regions { return &o.Over })
+		b.outdateUndivided(r)
 	}
 	for _, r := range runs {
-		if _, known := r.copied(); known && r.CopiedAt != 0 && !r.EndGuessed && !r.Revival.Doubted && !r.amend(r.Copy).isSure(r.Copy.Millis) { // and its scheduler has dated it
+		if _, known := r.copied(); known && r.CopiedAt != 0 && !r.EndGuessed && !r.Revival.Doubted && r.doubts(r.Copy) { // and its scheduler has dated it
 			b.unlist(r)
 			r.unfold()
 			r.Closed = b.Now
@@ -55,7 +63,10 @@ func (b *Book) reviewKeptSums() {
 
 func (r *Run) isFiled() bool { return r.Filed != Period{} }
 
-func (m Measurement) isSure(millis int64) bool { return m.Doubted == 0 && m.Millis == millis }
+// doubts reports whether one of the run's kept sums is worth counting again.
+func (r *Run) doubts(kept Slice) bool {
+	return kept.Doubted > 0 || r.Outdated.Short.nodeMillis(kept.Period)+r.Outdated.Over.nodeMillis(kept.Period) > 0
+}
 
 // goneEarlier returns where the lost log had a run with a share after its true end.
 func (b *Book) goneEarlier(r *Run) regions {
@@ -93,17 +104,42 @@ func (b *Book) outdate(r *Run, changed regions, listOf func(*outdated) *regions)
 	for _, region := range changed {
 		near, _ := b.index.near(region) // if they are not known, the run is not charged
 		for _, other := range near {
-			both := region.common(Region{other.allNodes(), other.Filed})
-			list, matters := listOf(&other.Outdated), r.mayShareWith(other) || r.everOutranks(other)
-			if other.ID == r.ID || both.empty() || !matters || list.covers(both) {
-				continue
+			if other.ID != r.ID && (r.mayShareWith(other) || r.everOutranks(other)) {
+				b.mark(other, listOf(&other.Outdated), region)
 			}
-			if *list = list.without(both).with(both); len(*list) > maxTaken {
-				*list = regions{list.hull()}
-			}
-			b.note(other)
 		}
 	}
+}
+
+// outdateUndivided is for a run that was counted before its share or its neighbour's was known. The higher of the two had paid for all.
+func (b *Book) outdateUndivided(r *Run) {
+	if !r.Outdated.Undivided || len(r.Stakings) == 0 {
+		return
+	}
+	own, _ := r.stakeRange()
+	filed := Region{r.allNodes(), r.Filed.common(Period{r.From, min(r.Until, b.LastLost.Until)})}
+	near, _ := b.index.near(filed)
+	for _, other := range near {
+		both := filed.common(Region{other.allNodes(), other.Period})
+		if other.ID == r.ID || !r.mayShareWith(other) || b.isUnconfirmed(other) || both.Length() <= DateSlack || !r.everOutranks(other) {
+			continue
+		}
+		if _, theirs := other.stakeRange(); own.fractionOf(own.plus(theirs)) < 1 {
+			b.mark(r, &r.Outdated.Over, both)
+			b.mark(other, &other.Outdated.Short, both)
+		}
+	}
+}
+
+// mark adds a region to one of a run's lists, as far as any file had that.
+func (b *Book) mark(r *Run, list *regions, region Region) {
+	if region = region.common(Region{r.allNodes(), r.Filed}); region.empty() || list.covers(region) {
+		return
+	}
+	if *list = list.without(region).with(region); len(*list) > maxTaken {
+		*list = regions{list.hull()}
+	}
+	b.note(r)
 }
 
 // amend returns what is still sure of one of the run's kept sums.
@@ -123,5 +159,5 @@ func (b *Book) outdates(r *Run, kept *Inheritance) bool {
 		return false
 	}
 	sum, differs := Slice{b.filed(kept), kept.measurement()}, kept.Sums.Had-again.Sums.Had
-	return max(differs, -differs) <= int64(kept.Nodes)*DateSlack && (!r.amend(sum).isSure(sum.Millis) || IsMonthsEnd(kept.Ended))
+	return max(differs, -differs) <= int64(kept.Nodes)*DateSlack && (r.doubts(sum) || IsMonthsEnd(kept.Ended))
 }

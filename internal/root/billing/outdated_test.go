@@ -80,6 +80,22 @@ func TestAKeptRecordNoLongerPaysForAGuestThatOnlyDatesTellOf(t *testing.T) {
 	}
 }
 
+func TestSharesThatComeAfterARestoreDivideAKeptRecord(t *testing.T) {
+	w := newWorld(t)
+	backup := w.backUp()
+	older := w.startSharing("older", Stake{GPUs: 1})
+	w.pass(4000)
+	newer := w.startSharing("newer")
+	w.pass(12_000)
+	w.endAll(older, newer)
+	kept := []Record{w.last(older), w.wantBill(newer, 18_000, 12_000, 0)}
+	w.restore(backup, 2)
+	w.offerKept(kept)
+	w.dateAll(map[Key]Stake{older: {GPUs: 1}, newer: {GPUs: 1}})
+	w.wantBill(newer, 9000, 12_000, 0)
+	w.wantBill(older, 6000+9000, 16_000, 0)
+}
+
 func TestDatesEndTheDoubtOfARecordThatASecondRestoreHasKept(t *testing.T) {
 	w := newWorld(t)
 	host := w.startSharing("host", Stake{GPUs: 3})

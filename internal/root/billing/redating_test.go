@@ -232,3 +232,15 @@ func TestARunBeforeACopyPaysWhereThatHasNot(t *testing.T) {
 		t.Errorf("of 15 s on two nodes, the copy has paid for 5 s on one, and the record is %+v", got)
 	}
 }
+
+func TestARunThatDatesPutWhollyOnOtherNodesNamesThose(t *testing.T) {
+	w := newWorld(t)
+	job := w.start("7", 1, 2)
+	w.pass(4000)
+	w.end(job, 0, Noticed)
+	w.entry(func() { w.book.Resize(w.book.RunsOf("7"), noon, noon+4000, ranges.Of(3), "n3") })
+	w.pass(2000)
+	if r := w.wantBill(job, 18_000, 4000, 0); r.AllNodes() != "n3" || r.Nodes != 1 {
+		t.Errorf("it has the %d nodes %s", r.Nodes, r.AllNodes())
+	}
+}

@@ -31,6 +31,9 @@ func (b *Book) Resize(runs []*Run, from, until int64, nodes ranges.Set, hostlist
 			b.fold(r)
 		}
 		r.resize(region, b.Format7)
+		if other := func(s Stay) bool { return !slices.Equal(s.Nodes, nodes) }; b.Format7 && !slices.ContainsFunc(r.Stays, other) { // it never had any others
+			r.MostNodes, r.Members, r.Visited = 0, "", ""
+		}
 		b.nameNodes(&r.Label, hostlist, nodes.Size() > r.MostNodes)
 		r.MostNodes = max(r.MostNodes, nodes.Size())
 		if b.Format5 {

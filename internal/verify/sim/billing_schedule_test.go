@@ -1,8 +1,10 @@
 package sim
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"time"
 
 	"wattlease/internal/root/billing"
@@ -13,10 +15,15 @@ import (
 // Seeds from firstSeedOfManyRestores up to this one draw no books, so those that have found bugs still play the same.
 const firstSeedOfBooks = 980_000_000
 
+// From this seed on, a scheduler may behave as Slurm does.
+const firstSeedOfSlurm = 981_000_000
+
 // books is how a billing seed's scheduler accounts for its jobs.
 type books struct {
 	dates, hasShares bool                     // it dates all runs after each list, and gives each job a share
 	shares           map[string][]state.Share // by job
+	bareNotices      bool                     // its notices have no shares
+	datesOnce        bool                     // it dates only the time since the roots' bookmark
 }
 
 // drawBooks may also have a month end during the day. It comes before anything starts.
@@ -32,6 +39,9 @@ func (b *billingRun) drawBooks(seed uint64) {
 		april := time.Date(2027, time.April, 1, 0, 0, 0, 0, time.UTC)
 		b.later = april.Sub(firstWallTime) - time.Duration(rng.Int64N(int64(billingDay))).Truncate(time.Millisecond)
 	}
+	if seed >= firstSeedOfSlurm {
+		b.bareNotices, b.datesOnce = rng.IntN(2) == 0, rng.IntN(2) == 0
+	}
 }
 
 // playAccounting dates every run shortly after each list, as Slurm's accounting does.
@@ -45,13 +55,17 @@ func (b *billingRun) playAccounting() {
 	date := func() {
 		now := b.now.Sub(b.zero)
 		dates := &state.Dates{Period: state.Interval{From: b.dateOf(0), Until: b.dateOf(now)}, Shares: map[int][]state.Share{}}
+		if b.datesOnce {
+			read, _ := strconv.ParseInt(b.log.state.Runs.Bookmark, 10, 64) // there may be none
+			dates.Period.From, dates.Bookmark = max(dates.Period.From, read), fmt.Sprint(dates.Period.Until)
+		}
 		request := state.Request{Kind: state.DateRuns, Notes: state.ListNotes{Dates: dates}}
 		for _, job := range b.jobs {
 			run := state.DatedRun{Started: b.dateOf(job.Start)}
 			if endOf(job) <= now {
 				run.Ended = b.dateOf(endOf(job))
 			}
-			if job.Start <= now {
+			if job.Start <= now && (run.Ended == 0 || run.Ended >= dates.Period.From) {
 				dates.Shares[len(dates.Runs)] = b.shares[job.ID]
 				request.Jobs, dates.Runs = append(request.Jobs, b.lineOf(job)), append(dates.Runs, run)
 			}

@@ -277,11 +277,15 @@ func (b *billingRun) playScheduler(loss float64) {
 		q.At += b.step.Milliseconds()
 		b.after(hookPatience, func() { q.dropped = true })
 	}
+	noticed := b.shares
+	if b.bareNotices {
+		noticed = nil
+	}
 	for _, job := range b.jobs {
 		line := b.lineOf(job)
 		if !b.chance(loss) {
 			b.after(job.Start, func() {
-				send(state.Request{Kind: state.StartJob, Name: line.Name, Nodes: line.Nodes, Priority: line.Priority, Shares: b.shares})
+				send(state.Request{Kind: state.StartJob, Name: line.Name, Nodes: line.Nodes, Priority: line.Priority, Shares: noticed})
 			})
 		}
 		if !b.chance(loss) {
