@@ -170,7 +170,6 @@ func (t *teller) catchUp(ctx context.Context, bookmark string, offset time.Durat
 			if err := t.doubtVanished(ctx, api.Period{From: told, Until: since}, offset); err != nil {
 				return err
 			}
-			t.spareNoticed(since)
 		}
 	}
 	active := t.activeSince(told)

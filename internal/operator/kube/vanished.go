@@ -62,10 +62,11 @@ func (t *teller) doubtVanished(ctx context.Context, outage api.Period, offset ti
 	if err != nil {
 		return err
 	}
+	t.spareNoticed(outage.Until)
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, theirs := range known.Jobs {
-		if t.byID[theirs.ID] == nil || theirs.Started.Add(-offset).After(outage.Until) {
+		if t.byID[theirs.ID] == nil || !t.floors[theirs.ID].IsZero() || theirs.Started.Add(-offset).After(outage.Until) {
 			continue
 		}
 		namespace, _, _ := strings.Cut(theirs.ID, "/")
