@@ -112,9 +112,10 @@ func (r *Root) rootsVersion() wire.RootsVersion {
 
 // hasNewDoubt reports whether this leader doubts the disks, and has yet to get that saved.
 // A site leaves that to its halls, which take no offer from older roots than they know. A cluster that waits for an operator anyway needs no second doubt.
+// Data from before format 4 comes from a release that could remove no root, and whose managers and agents left no cache.
 func (r *Root) hasNewDoubt() bool {
 	s := r.state
-	doubts := r.isAfterReboot() && !r.isVouchedFor() || r.isOutvoted()
+	doubts := r.isAfterReboot() && !r.isVouchedFor() && (s.Format() >= state.Format4 || r.reboot.heardCache) || r.isOutvoted()
 	return doubts && s.Created() && !s.IsSite && !s.CapUnnamed() && !s.Doubts.Has(state.DoubtLimits|state.DoubtDisks) && r.leadership.entryFormat() >= state.Format7
 }
 

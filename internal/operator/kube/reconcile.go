@@ -39,6 +39,9 @@ func (t *teller) keepRight(ctx context.Context, listed func([]api.Job)) {
 			if err := t.catchUp(ctx, theirs.Bookmark, offset); err != nil {
 				return err
 			}
+		} else {
+			t.recalledFrom = ""
+			clear(t.floors)
 		}
 		if isBehind || time.Since(lastList) >= listEvery {
 			known, err := t.list(ctx, lastList, isBehind)
@@ -164,7 +167,7 @@ func (t *teller) catchUp(ctx context.Context, bookmark string, offset time.Durat
 	told := earlier(time.UnixMilli(ms).Add(-offset), time.Now())
 	since, _ := t.known()
 	t.floor, t.version, t.coming = earlier(told, since), version, versionAt{version: version}
-	if told.Before(since) {
+	if told.Before(since) && t.recalledFrom != bookmark { // a second time, the list would have replaced the jobs that show what has vanished
 		if err := t.recall(ctx, t.server, versionAt{version, told}, t.firstListed()); err != nil && ctx.Err() == nil {
 			t.log.Warn(notRecalled, "from", told, "until", since, "cause", err)
 			if err := t.doubtVanished(ctx, api.Period{From: told, Until: since}, offset); err != nil {
@@ -172,6 +175,7 @@ func (t *teller) catchUp(ctx context.Context, bookmark string, offset time.Durat
 			}
 		}
 	}
+	t.recalledFrom = bookmark
 	active := t.activeSince(told)
 	t.marks.Lock()
 	defer t.marks.Unlock()

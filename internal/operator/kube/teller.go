@@ -53,7 +53,8 @@ type teller struct {
 	paidUp  map[string]time.Time // when each job may again send a whole burst
 	noticed map[string]bool      // the jobs for which a notice has gone out since the last round of dates
 
-	floors map[string]time.Time // for the next dates, the jobs whose floor is later; see catchUp
+	floors       map[string]time.Time // the jobs whose floor is later, until the roots have caught up; see spareNoticed
+	recalledFrom string               // the bookmark from which they are doing so
 
 	bookmark string    // the last one that this teller saved
 	floor    time.Time // nothing earlier is dated, since the roots may know more of that time

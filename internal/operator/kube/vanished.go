@@ -99,7 +99,6 @@ func (t *teller) spareNoticed(since time.Time) {
 func (t *teller) forgetNoticed() {
 	t.marks.Lock()
 	defer t.marks.Unlock()
-	clear(t.floors)
 	maps.DeleteFunc(t.noticed, func(id string, _ bool) bool { return t.telling[id].IsZero() })
 }
 

@@ -60,6 +60,8 @@ type Head struct {
 	Unsettled     int64     `cbor:",omitempty" format:"7"` // the latest end of a run that was forgotten before its neighbours had heard of it
 	ForgotRevived bool      `cbor:",omitempty" format:"7"` // a run that the last recovery took from a file is gone again
 
+	AwaitsFiles bool `cbor:",omitempty" format:"7"` // the book has yet to take in all that the roots' files have kept
+
 	// These are KnownSince and LastRun as the last recovery found them.
 	KnownBefore int64  `cbor:",omitempty" format:"7"`
 	LastKeptRun uint64 `cbor:",omitempty" format:"7"`

@@ -54,6 +54,8 @@ type Collector struct {
 	unrecorded int64      // for the entry that has the last inheritance
 	unsaved    []staleRun // in the order in which they became so
 
+	offeredNews, filesRead bool // since the last UnrecordedAfter, and for the entry with unrecorded
+
 	unseenUntil int64 // no run has any unseenTime after it
 
 	// These belong to the present turn.
@@ -157,6 +159,7 @@ func (c *Collector) drop(a *account) {
 // Inherit has the next entries carry those of these that the book still lacks. numbersOf reads a hostlist.
 func (c *Collector) Inherit(all []Inheritance, numbersOf func(string) ranges.Set) {
 	c.inherited = c.book.Lacked(all)
+	c.offeredNews = c.offeredNews || len(c.inherited) > 0
 	for at, i := range c.inherited {
 		if len(i.On) > 0 { // the lost log may have given some numbers to other nodes
 			c.inherited[at].On = i.On.Common(numbersOf(WholePart(i.Members)))
@@ -252,6 +255,7 @@ func (c *Collector) Turn(now clock.Time, at int64) *Entry {
 	c.entry.Recounts, c.yielding = slices.Clip(c.yielding[:first]), c.yielding[first:]
 	if len(c.inherited) == 0 {
 		c.entry.Unrecorded, c.unrecorded = c.unrecorded, 0
+		c.entry.FilesRead, c.filesRead = c.filesRead, false
 	}
 	c.visitDue()
 	e := &c.entry
@@ -263,7 +267,7 @@ func (c *Collector) Turn(now clock.Time, at int64) *Entry {
 	e.Counts = slices.DeleteFunc(e.Counts, func(count Count) bool { return count.Overlaps(recounts[count.Run]) })
 	e.Save = slices.DeleteFunc(e.Save, func(serial uint64) bool { return recounts[serial].Length() > 0 })
 	c.saveOverdue()
-	if len(e.Recounts)+len(e.Settled)+len(e.Counts)+len(e.Peaks)+len(e.Surveyed)+len(e.Inherited)+len(e.Salvaged)+len(e.Save) == 0 && e.Unrecorded == 0 {
+	if len(e.Recounts)+len(e.Settled)+len(e.Counts)+len(e.Peaks)+len(e.Surveyed)+len(e.Inherited)+len(e.Salvaged)+len(e.Save) == 0 && e.Unrecorded == 0 && !e.FilesRead {
 		return nil
 	}
 	return e

@@ -26,6 +26,8 @@ type Entry struct {
 	Site *SiteChange `cbor:",omitzero" format:"6"`
 
 	Salvaged []Salvage `cbor:",omitzero" format:"7"` // after Counts
+
+	FilesRead bool `cbor:",omitzero" format:"7"` // it ends Head.AwaitsFiles
 }
 
 // Recount has some of a run's time counted again, since another run has turned out to share its nodes, or not to.
@@ -106,7 +108,7 @@ func (b *Book) Apply(e *Entry) {
 			b.note(r)
 		}
 	}
-	b.KnownSince = b.knownSince(e.Unrecorded)
+	b.KnownSince, b.AwaitsFiles = b.knownSince(e.Unrecorded), b.AwaitsFiles && !e.FilesRead
 	if e.Draw != nil {
 		b.Draw.Apply(e.Draw, b.closePage)
 	}

@@ -10,7 +10,8 @@ type outdated struct {
 	Short regions `cbor:",omitempty"` // one had ended, so the run may owe more
 	Over  regions `cbor:",omitempty"` // there was one more, or one with a share, so it may owe less
 
-	Undivided bool `cbor:",omitempty"` // they have no shared time
+	Undivided bool  `cbor:",omitempty"` // they have no shared time
+	Lacks     int64 `cbor:",omitempty"` // the node-milliseconds of their gap
 }
 
 // filed returns the time for which the lost log took the run to last.
@@ -33,7 +34,7 @@ func (b *Book) gainsFiledBy(i *Inheritance) bool {
 
 func (b *Book) takeFiled(i *Inheritance) {
 	r := b.Find(i.Key)
-	r.Filed, r.Outdated.Undivided = b.filed(i), i.Shared == 0 && i.Measured > 0
+	r.Filed, r.Outdated.Undivided, r.Outdated.Lacks = b.filed(i), i.Shared == 0 && i.Measured > 0, i.Sums.Had-i.Measured
 }
 
 // reviewKeptSums follows a scheduler's list or its dates.
@@ -49,6 +50,7 @@ func (b *Book) reviewKeptSums() {
 		b.outdate(r, b.goneEarlier(r), func(o *outdated) *regions { return &o.Short })
 		b.outdate(r, b.unheardOf(r), func(o *outdated) *regions { return &o.Over })
 		b.outdateUndivided(r)
+		b.doubtCut(r)
 	}
 	for _, r := range runs {
 		if _, known := r.copied(); known && r.CopiedAt != 0 && !r.EndGuessed && !r.Revival.Doubted && r.doubts(r.Copy) { // and its scheduler has dated it
@@ -111,22 +113,50 @@ func (b *Book) outdate(r *Run, changed regions, listOf func(*outdated) *regions)
 	}
 }
 
-// outdateUndivided is for a run that was counted before its share or its neighbour's was known. The higher of the two had paid for all.
+// outdateUndivided is for a run that had paid for whole nodes. The shares may have come later, or a crash may have lost the correction for a neighbour.
 func (b *Book) outdateUndivided(r *Run) {
-	if !r.Outdated.Undivided || len(r.Stakings) == 0 {
+	if !r.Outdated.Undivided {
 		return
 	}
 	own, _ := r.stakeRange()
-	filed := Region{r.allNodes(), r.Filed.common(Period{r.From, min(r.Until, b.LastLost.Until)})}
-	near, _ := b.index.near(filed)
-	for _, other := range near {
-		both := filed.common(Region{other.allNodes(), other.Period})
-		if other.ID == r.ID || !r.mayShareWith(other) || b.isUnconfirmed(other) || both.Length() <= DateSlack || !r.everOutranks(other) {
-			continue
+	for _, place := range b.datedPlaces(r).during(r.Filed.common(Period{0, b.LastLost.Until})) {
+		near, _ := b.index.near(place)
+		for _, other := range near {
+			_, theirs := other.stakeRange()
+			above, divides := other.everOutranks(r), r.mayShareWith(other) && own.fractionOf(own.plus(theirs)) < 1
+			for _, both := range b.datedPlaces(other) {
+				both = both.common(place)
+				lent := above && int64(both.Nodes.Size())*(both.Length()-DateSlack) <= r.Outdated.Lacks
+				if other.ID != r.ID && both.Length() > DateSlack && (divides || above) && !lent {
+					b.mark(r, &r.Outdated.Over, both)
+					b.mark(other, &other.Outdated.Short, both)
+				}
+			}
 		}
-		if _, theirs := other.stakeRange(); own.fractionOf(own.plus(theirs)) < 1 {
-			b.mark(r, &r.Outdated.Over, both)
-			b.mark(other, &other.Outdated.Short, both)
+	}
+}
+
+// datedPlaces returns where a run was, unless a recovery has left that in doubt.
+func (b *Book) datedPlaces(r *Run) regions {
+	if r.Revival != nil && r.Revival.Doubted {
+		return nil
+	}
+	places := r.stayed(r.Period)
+	if copied, known := r.copied(); known && r.CopiedAt != 0 {
+		places = append(places, copied)
+	}
+	return places
+}
+
+// doubtCut is for a run from a month's end that a list has lacked. Its job may have ended at any time since the list before, and so within the kept record of the earlier piece.
+func (b *Book) doubtCut(r *Run) {
+	if r.paidUntil() >= r.From || !IsMonthsEnd(r.Started) {
+		return
+	}
+	for _, piece := range b.byID[r.ID] {
+		if piece.CopiedAt != 0 && piece.Ended == r.Started && piece.From < r.From && !piece.EndGuessed && piece.Revival.Doubted {
+			piece.EndGuessed, piece.Revival.Cleared, piece.Revival.Unlisted = true, piece.Until, false
+			b.mark(piece, &piece.Outdated.Over, Region{piece.lastNodes(), Period{r.paidUntil(), piece.Until}})
 		}
 	}
 }

@@ -113,6 +113,19 @@ func TestDatesEndTheDoubtOfARecordThatASecondRestoreHasKept(t *testing.T) {
 	w.wantBill(guest, 4500, 12_000, 0)
 }
 
+func TestDatesAreTooSoonUntilTheBookHasWhatTheFilesKept(t *testing.T) {
+	w := newWorld(t)
+	backup := w.backUp()
+	job := w.start("7", 1, 1)
+	w.pass(4000)
+	w.endAll(job)
+	w.restore(backup, 2)
+	atFirst := w.book.IsTooSoonFor(noon, w.date())
+	if w.offerKept([]Record{w.last(job)}); !atFirst || w.book.IsTooSoonFor(noon, w.date()) || w.book.KnownSince > noon {
+		t.Errorf("they are too soon at first is %v, and then the book has %+v", atFirst, w.book.Head)
+	}
+}
+
 func TestWhatACopyHadYetToCountIsAskedFor(t *testing.T) {
 	w := newWorld(t)
 	backup := w.backUp()

@@ -104,9 +104,16 @@ func (c *Collector) UnrecordedAfter(kept []Record) {
 	for i := range kept {
 		if r := b.Find(kept[i].Key); kept[i].Sums.Had > 0 && (r == nil || !b.answersFor(r, &kept[i])) {
 			newest = max(newest, b.timeOf(kept[i].Started)+kept[i].Lasted)
+			c.offeredNews = c.offeredNews || b.uncutFor(&Inheritance{Record: kept[i]}) != nil
 		}
 	}
+	c.filesRead, c.offeredNews = b.AwaitsFiles && !c.offeredNews, false
 	c.Unrecorded(b.DateOf(newest), b.DateOf(b.LastLost.Until))
+}
+
+// IsTooSoonFor reports whether dates for a period may add more time later, once the book knows that no kept record has that.
+func (b *Book) IsTooSoonFor(from, until int64) bool {
+	return b.AwaitsFiles && b.Inheriting() && from < b.DateOf(b.KnownSince) && until > b.DateOf(b.LastLost.Until-Memory.Milliseconds())
 }
 
 // answersFor reports whether the book knows where a record or a copy of one of its runs has paid; see keptByOthers.

@@ -33,6 +33,7 @@ type Run struct {
 	Ended      int64 `cbor:",omitempty"` // the date of its end, or 0
 	EndGuessed bool  `cbor:",omitempty"`
 	Final      bool  `cbor:",omitempty"`            // its scheduler has said that the job ended or was requeued then
+	Unfinished bool  `cbor:",omitempty" format:"7"` // it ends only because its scheduler's dates reached no further
 	Closed     int64 `cbor:",omitempty"`            // when the book learned of that end
 	LastListed int64 `cbor:",omitempty" format:"5"` // the last list before it first ended
 
@@ -212,7 +213,7 @@ func (r *Run) foldedSeam() []int64 {
 
 // endAt moves the run's end, in either direction.
 func (r *Run) endAt(at int64) {
-	at, r.Final = max(at, r.From), false
+	at, r.Final, r.Unfinished = max(at, r.From), false, false
 	if at > r.Until {
 		gained := Region{r.lastNodes(), Period{r.Until, at}}
 		r.Owed = r.Owed.during(r.Period).with(gained)

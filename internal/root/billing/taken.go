@@ -54,7 +54,7 @@ func (c *Collector) Yield(kept *Record, nodes ranges.Set) {
 // offerKept has the next entry carry a kept record, if that is news. It is looked at again whenever its run changes, so no reader sees it after the date that corrects it.
 func (c *Collector) offerKept(kept *Inheritance) {
 	if delete(c.kept, kept.Key); c.book.lacks(kept) {
-		c.inherited = append(c.inherited, *kept)
+		c.inherited, c.offeredNews = append(c.inherited, *kept), true
 	}
 	if r := c.book.Find(kept.Key); r != nil && (r.Saved == nil || r.Saved.First() > kept.First()) {
 		c.kept[kept.Key] = kept

@@ -100,6 +100,8 @@ func (t *timeline) follow(run DatedRun, period Interval, restart int64) {
 	if run.Ended != 0 {
 		t.replaceGuess(run.Started, end)
 		t.end(end, restart)
+	} else {
+		t.datedUntil = until
 	}
 	from, resumed := t.asStart(max(run.Started, period.From)), run.Started < period.From
 	for _, p := range run.Suspended {

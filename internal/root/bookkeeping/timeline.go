@@ -48,6 +48,7 @@ type timeline struct {
 	runs   []stretch // as they should be, the oldest first
 
 	known       []KnownRun // those of booked
+	datedUntil  int64      // the end of the dates' period, if the job ran on then
 	allocations []allocation
 	numbers     map[string]ranges.Set        // by hostlist
 	named       map[string]func() namedNodes // likewise
@@ -56,20 +57,20 @@ type timeline struct {
 // stretch is one run in a timeline. Its start tells it from the others.
 type stretch struct {
 	Interval
-	key     int64    // of a booked run, or of the one that it was cut from: its KnownRun.Started
-	undated Interval // the part that has the right length, but may have been at another time
-	resumed bool     // it follows a suspension, and not a start or a requeue
-	guessed bool     // a recovery has lost its end, and nothing has dated that
-	late    bool     // it was added after a recovery, perhaps from as early as the book then allowed
-	final   bool     // as in billing.Run
-	line    *Line    // is set if fill has added it
+	key               int64    // of a booked run, or of the one that it was cut from: its KnownRun.Started
+	undated           Interval // the part that has the right length, but may have been at another time
+	resumed           bool     // it follows a suspension, and not a start or a requeue
+	guessed           bool     // a recovery has lost its end, and nothing has dated that
+	late              bool     // it was added after a recovery, perhaps from as early as the book then allowed
+	final, unfinished bool     // as in billing.Run
+	line              *Line    // is set if fill has added it
 }
 
 // timelineOf is called once the entry has started or ended the job.
 func (d *Dater) timelineOf(line Line) *timeline {
 	t, j := &timeline{Dater: d, line: line, known: RunsOf(d.Book, line.Name)}, d.Cluster.Job(line.Name)
 	for _, known := range t.known {
-		run := stretch{key: known.Started, undated: between(known.UndatedFrom, known.UndatedUntil), resumed: known.Resumed, guessed: known.EndGuessed, final: known.Final, late: known.Late}
+		run := stretch{key: known.Started, undated: between(known.UndatedFrom, known.UndatedUntil), resumed: known.Resumed, guessed: known.EndGuessed, final: known.Final, late: known.Late, unfinished: known.Unfinished}
 		run.Interval = between(known.Started+known.Stepped, cmp.Or(known.Ended, stillRuns))
 		t.booked = append(t.booked, run)
 		if run.isOpen() && (j == nil || j.Started != run.key) {
@@ -127,6 +128,8 @@ func (t *timeline) asStart(date int64) int64 {
 func (t *timeline) asEnd(date int64) int64 {
 	return t.nearest(date, func(run stretch) int64 {
 		switch {
+		case run.unfinished && run.Until < date:
+			return 0
 		case !run.guessed || !t.Format5:
 			return run.Until
 		case run.Until < date && t.Format6:
@@ -336,6 +339,9 @@ func (t *timeline) saveRun(run stretch) {
 	}
 	if run.undated != old.undated {
 		t.setUndated(id, old.key, run.undated.From, run.undated.Until)
+	}
+	if run.Until == t.datedUntil && !run.final && t.Format7 {
+		t.correctRun(id, old.key, func(booked *billing.Run) { booked.Unfinished = booked.Ended != 0 })
 	}
 	if run.final {
 		t.correctRun(id, old.key, func(booked *billing.Run) { booked.Final = booked.Ended != 0 && !booked.EndGuessed })

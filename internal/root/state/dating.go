@@ -60,7 +60,7 @@ func (s *State) planDateRuns(r *Request) (func(), *Refusal) {
 	}
 	return func() {
 		s.date(func(d *bookkeeping.Dater) { d.DateRuns(r.Jobs, dates, &s.Runs.LastList) })
-		if dates.Bookmark != "" {
+		if dates.Bookmark != "" && !s.Book().IsTooSoonFor(dates.Period.From, dates.Period.Until) { // or its scheduler must read that time again
 			s.Runs.Bookmark = dates.Bookmark
 		}
 	}, nil

@@ -74,7 +74,7 @@ func TestBillingSeeds(t *testing.T) {
 // These once lost a run between two restores, cut a gap short, gave a job's energy to one whose end nobody knew, or froze a kept record.
 func TestBillingSeedsThatOnceFailed(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []uint64{971007427, 971008334, 971009030, 971006774, 974005971, 980000163, 980000070, 980000106, 980000558, 980000731} {
+	for _, seed := range []uint64{971007427, 971008334, 971009030, 971006774, 974005971, 980000163, 980000070, 980000106, 980000558, 980000731, 980001630, 980001951, 980001998, 981000206} {
 		runBillingSeed(t, seed)
 	}
 }
