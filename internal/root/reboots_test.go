@@ -80,6 +80,15 @@ func TestRebootedRootsTakeNoManagerUntilACacheOrAnOperatorVouches(t *testing.T) 
 	}
 }
 
+func TestDataFromBeforeRootsCouldBeRemovedNeedsNoCache(t *testing.T) {
+	d, old := newDesk(datasheet.Device{}), state.New()
+	old.Apply(1, state.Command{Genesis: &state.Genesis{Limits: state.Limits{Min: 1200, Max: 3100, MinEnclave: 1}, Cap: 4400, Nodes: "n[1-2]"}})
+	d.state = old
+	if d.restart(true); !d.takesNewManager() {
+		t.Error("an upgrade from 0.3.0 or older needs an operator")
+	}
+}
+
 func TestALateCacheBringsTheDoubtBackForAWhile(t *testing.T) {
 	const epoch = 2000
 	genesis := state.Genesis{Epoch: epoch, Limits: state.Limits{Min: 1200, Max: 3100, MinEnclave: 1}, Cap: 4400, Nodes: "n[1-2]"}

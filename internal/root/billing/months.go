@@ -116,6 +116,7 @@ func (b *Book) GoOn(r *Run, date int64) {
 		r.LastListed, r.HeldUntil = b.Listed, b.Now
 	}
 	r.Ended, r.Closed, r.Final, r.Crowded, r.EndGuessed = date, b.Now, false, nil, r.EndGuessed && r.CopiedAt <= at
+	r.Unfinished = false
 	b.list(r)
 	b.note(r)
 	b.addPiece(next)
@@ -125,7 +126,7 @@ func (b *Book) GoOn(r *Run, date int64) {
 func (r *Run) rest(at int64) *Run {
 	next := &Run{
 		Label: r.Label, Tag: r.Tag, Resumed: true, Order: r.Order, Began: r.began(), Period: r.Period,
-		Ended: r.Ended, EndGuessed: r.EndGuessed, Final: r.Final, LastListed: r.LastListed, Crowded: r.Crowded,
+		Ended: r.Ended, EndGuessed: r.EndGuessed, Final: r.Final, Unfinished: r.Unfinished, LastListed: r.LastListed, Crowded: r.Crowded,
 		Stays: r.Stays, Highest: r.Highest, Undated: r.Undated, Owed: r.Owed, Slices: r.Slices, Formers: r.Formers, Stakings: r.Stakings, Blurred: r.Blurred, Unsure: r.Unsure, Folds: r.Folds,
 		Unsurveyed: r.Unsurveyed, Resized: r.Resized, Disturbed: r.Disturbed, UnknownBefore: r.UnknownBefore, HeldUntil: r.HeldUntil, Outranked: r.Outranked,
 	}

@@ -10,8 +10,8 @@ type outdated struct {
 	Short regions `cbor:",omitempty"` // one had ended, so the run may owe more
 	Over  regions `cbor:",omitempty"` // there was one more, or one with a share, so it may owe less
 
-	Undivided bool  `cbor:",omitempty"` // they have no shared time
-	Lacks     int64 `cbor:",omitempty"` // the node-milliseconds of their gap
+	// These are node-milliseconds, as in the last file that was read: those that the run had to itself, shared, and left as a gap.
+	Alone, Shared, Gap int64 `cbor:",omitempty"`
 }
 
 // filed returns the time for which the lost log took the run to last.
@@ -34,7 +34,7 @@ func (b *Book) gainsFiledBy(i *Inheritance) bool {
 
 func (b *Book) takeFiled(i *Inheritance) {
 	r := b.Find(i.Key)
-	r.Filed, r.Outdated.Undivided, r.Outdated.Lacks = b.filed(i), i.Shared == 0 && i.Measured > 0, i.Sums.Had-i.Measured
+	r.Filed, r.Outdated.Alone, r.Outdated.Shared, r.Outdated.Gap = b.filed(i), i.Measured-i.Shared, i.Shared, i.Sums.Had-i.Measured
 }
 
 // reviewKeptSums follows a scheduler's list or its dates.
@@ -115,7 +115,7 @@ func (b *Book) outdate(r *Run, changed regions, listOf func(*outdated) *regions)
 
 // outdateUndivided is for a run that had paid for whole nodes. The shares may have come later, or a crash may have lost the correction for a neighbour.
 func (b *Book) outdateUndivided(r *Run) {
-	if !r.Outdated.Undivided {
+	if r.Outdated.Alone == 0 {
 		return
 	}
 	own, _ := r.stakeRange()
@@ -124,10 +124,13 @@ func (b *Book) outdateUndivided(r *Run) {
 		for _, other := range near {
 			_, theirs := other.stakeRange()
 			above, divides := other.everOutranks(r), r.mayShareWith(other) && own.fractionOf(own.plus(theirs)) < 1
+			yielded, slack := r.Outdated.Shared, min(DateSlack, r.Length()/2, other.Length()/2) // jobs that follow each other may seem to overlap
+			if above {
+				yielded += r.Outdated.Gap
+			}
 			for _, both := range b.datedPlaces(other) {
 				both = both.common(place)
-				lent := above && int64(both.Nodes.Size())*(both.Length()-DateSlack) <= r.Outdated.Lacks
-				if other.ID != r.ID && both.Length() > DateSlack && (divides || above) && !lent {
+				if other.ID != r.ID && (divides || above) && int64(both.Nodes.Size())*(both.Length()-slack) > yielded {
 					b.mark(r, &r.Outdated.Over, both)
 					b.mark(other, &other.Outdated.Short, both)
 				}

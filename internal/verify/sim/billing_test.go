@@ -31,7 +31,7 @@ const (
 	billingDay, billingRest = 60 * time.Second, 50 * time.Second
 
 	hookPatience, listGap = 500 * time.Millisecond, 10 * time.Second
-	meterGap              = 10 * time.Millisecond
+	meterGap, offerGap    = 10 * time.Millisecond, 3 * time.Second
 )
 
 // billingRun plays a drawn day in which each root keeps its records in a real file. Beside the day's faults, it loses
@@ -165,7 +165,7 @@ func newBilling(t *testing.T, day *scenario.Scenario, seed uint64) *billingRun {
 	for _, r := range b.roots {
 		c := &clerk{root: r}
 		r.equip, b.clerks = func(config *root.Config) { b.open(c, config) }, append(b.clerks, c)
-		b.every(3*time.Second, c.whileRunning(func() { _ = b.gather(c); c.offer(b.dates) }))
+		b.every(offerGap, c.whileRunning(func() { _ = b.gather(c); c.offer(b.dates) }))
 		b.every(30*time.Second, c.whileRunning(func() { _ = c.Save(true) }))
 	}
 	return b
@@ -396,8 +396,8 @@ func (b *billingRun) readBills() (usage joblog.Usage, answered bool) {
 		}
 		runs, _ := c.Runs(job.ID) // Usage has just read the file
 		for _, r := range runs {
-			if billing.IsMonthsEnd(r.Ended) && b.log.state.Runs.LastList.At <= r.Ended {
-				continue // the roots take it to run on, and only the next list can show that its end notice was lost
+			if billing.IsMonthsEnd(r.Ended) && b.log.state.Runs.LastList.At <= max(r.Ended, b.lost.Until+2*offerGap.Milliseconds()) {
+				continue // the roots take it to run on, and only the next list can show that its end notice was lost, once the book has the record
 			}
 			b.checkBill(job, r)
 		}
