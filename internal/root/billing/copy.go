@@ -8,7 +8,7 @@ const DateSlack = 1500
 
 // gainsCopy reports whether a file's copy reaches into the time that a recovery lost, and has more than any before.
 func (b *Book) gainsCopy(r *Run, i *Inheritance) bool {
-	return b.Format5 && r.Revival != nil && r.From+i.Lasted > r.Revival.Lost.From && i.Measured > r.Copy.Millis
+	return b.Format5 && r.Revival != nil && !r.Outdated.Recorded && r.From+i.Lasted > r.Revival.Lost.From && i.Measured > r.Copy.Millis
 }
 
 // AwaitsCopy reports whether a file's copy from before the last recovery has counts that the book has yet to take.

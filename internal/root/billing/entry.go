@@ -86,15 +86,13 @@ func (b *Book) Apply(e *Entry) {
 		}
 	}
 	for _, i := range e.Inherited {
-		if b.gainsBy(&i) {
+		if b.takeFiled(&i); b.gainsBy(&i) {
 			b.inherit(&i)
 		}
 		if b.gainsListBy(&i) {
 			b.takeList(&i)
 		}
-		if b.gainsFiledBy(&i) {
-			b.takeFiled(&i)
-		}
+		b.takeFiled(&i) // of a run that it has added
 	}
 	b.cutEnded()
 	for _, serial := range e.Save {

@@ -202,7 +202,7 @@ func (b *Book) inheritRecord(r *Run, i *Inheritance) {
 	case b.freesShare(r, &i.Record):
 		b.freeShare(r, &i.Record)
 	default:
-		if r.Saved = new(i.Record); b.Format7 && i.Measured >= r.Copy.Millis && i.Sums.Had <= r.nodeMillis(r.Period)+int64(i.Nodes)*DateSlack {
+		if r.Saved = new(i.Record); b.Format7 && (i.Measured >= r.Copy.Millis || !i.EndGuessed) && i.Sums.Had <= r.nodeMillis(r.Period)+int64(i.Nodes)*DateSlack {
 			r.Copy = Slice{b.filed(i), i.measurement()}
 		}
 		b.keepSum(r, i)
@@ -273,6 +273,9 @@ func (b *Book) revive(r *Run, i *Inheritance) {
 	}
 	if !rest.empty() {
 		r.disturb(rest)
+	}
+	if early := (Region{i.On, r.common(Period{0, b.LastLost.From})}); b.Format7 && !early.empty() { // the backup's runs were counted without it
+		r.disturb(early)
 	}
 	if b.list(r); !b.InDoubt { // a list has come before the copy
 		b.Clear([]*Run{r}, Unlisted)

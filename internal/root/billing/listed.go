@@ -17,7 +17,7 @@ func (b *Book) untilLastList(r *Run) Slice {
 // gainsListBy reports whether a copy from before the last recovery knows of a later list than its run does.
 func (b *Book) gainsListBy(i *Inheritance) bool {
 	r := b.Find(i.Key)
-	return b.Format5 && r != nil && r.Revival != nil && i.Epoch != b.LastRecord>>32 && i.Listed.Until > r.Listed.Until
+	return b.Format5 && r != nil && r.Revival != nil && !r.Outdated.Recorded && i.Epoch != b.LastRecord>>32 && i.Listed.Until > r.Listed.Until
 }
 
 func (b *Book) takeList(i *Inheritance) {

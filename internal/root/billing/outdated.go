@@ -10,6 +10,8 @@ type outdated struct {
 	Short regions `cbor:",omitempty"` // one had ended, so the run may owe more
 	Over  regions `cbor:",omitempty"` // there was one more, or one with a share, so it may owe less
 
+	Recorded bool `cbor:",omitempty"` // a file has its record with a known end, so any copy is older
+
 	// These are node-milliseconds, as in the last file that was read: those that the run had to itself, shared, and left as a gap.
 	Alone, Shared, Gap int64 `cbor:",omitempty"`
 }
@@ -33,7 +35,13 @@ func (b *Book) gainsFiledBy(i *Inheritance) bool {
 }
 
 func (b *Book) takeFiled(i *Inheritance) {
+	if !b.gainsFiledBy(i) {
+		return
+	}
 	r := b.Find(i.Key)
+	if r.Outdated.Recorded = i.Number != 0 && !i.EndGuessed; r.Outdated.Recorded && r.CopiedAt == 0 {
+		r.Copy, r.Listed = Slice{}, Slice{}
+	}
 	r.Filed, r.Outdated.Alone, r.Outdated.Shared, r.Outdated.Gap = b.filed(i), i.Measured-i.Shared, i.Shared, i.Sums.Had-i.Measured
 }
 
@@ -87,18 +95,20 @@ func (b *Book) IsAddedToLostTime(r *Run) bool {
 	return r.Revival == nil && r.From <= b.LastLost.Until && r.Serial > b.LastKeptRun
 }
 
-// unheardOf returns where dates have added a run before any that the lost log had of its job.
+// unheardOf returns where dates have added a run, or lengthened one, in time in which the lost log had none of its job.
 func (b *Book) unheardOf(r *Run) regions {
-	if !b.IsAddedToLostTime(r) || r.isFiled() {
+	if !b.IsAddedToLostTime(r) && (!r.isFiled() || r.CopiedAt == 0 || r.Revival.Doubted) {
 		return nil
 	}
-	unheard := Period{max(r.From, r.UnknownBefore), b.LastLost.Until}
+	unheard := r.stayed(Period{r.UnknownBefore, b.LastLost.Until})
 	for _, other := range b.byID[r.ID] {
-		if other.isFiled() || other.Revival != nil {
-			unheard.Until = min(unheard.Until, other.From)
+		if other.isFiled() {
+			unheard = unheard.without(Region{r.allNodes(), other.Filed})
+		} else if other.Revival != nil {
+			unheard = unheard.without(Region{r.allNodes(), Period{other.From, Forever}})
 		}
 	}
-	return r.stayed(unheard)
+	return unheard
 }
 
 // outdate adds some of a run's regions to one list of each neighbour for whose kept sum they matter.

@@ -63,7 +63,7 @@ func (b *Book) reopen(r *Run, kept *Inheritance) {
 		after := kept.Sums.Gap - kept.Doubted - (kept.Sums.Had - kept.Measured)
 		r.Revival.Cleared, r.Revival.Unlisted = r.Until+after/int64(kept.On.Size()), false
 	} else {
-		r.Revival.Fate = RanOn
+		r.Revival.Fate, r.Listed = RanOn, Slice{}
 	}
 	b.keepSum(r, kept)
 }

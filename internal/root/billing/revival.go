@@ -60,7 +60,7 @@ func (b *Book) Recover(epoch uint64, kept, listed int64) {
 	if b.Format7 {
 		b.AwaitsFiles, b.KnownBefore, b.LastKeptRun = true, b.KnownSince, b.LastRun
 		for _, r := range b.bySerial {
-			r.Filed = Period{}
+			r.Filed, r.Outdated.Recorded = Period{}, false
 		}
 	}
 	b.LastRecord, b.KnownSince, b.InDoubt = epoch<<32, b.Now, true

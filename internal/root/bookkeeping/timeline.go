@@ -128,7 +128,7 @@ func (t *timeline) asStart(date int64) int64 {
 func (t *timeline) asEnd(date int64) int64 {
 	return t.nearest(date, func(run stretch) int64 {
 		switch {
-		case run.unfinished && run.Until < date:
+		case run.unfinished && run.Until < date, t.Format7 && run.undated.Until == run.Until && date < run.Until: // no notice has dated either
 			return 0
 		case !run.guessed || !t.Format5:
 			return run.Until
