@@ -82,10 +82,10 @@ func TestRebootedRootsTakeNoManagerUntilACacheOrAnOperatorVouches(t *testing.T) 
 
 func TestDataFromBeforeRootsCouldBeRemovedNeedsNoCache(t *testing.T) {
 	d, old := newDesk(datasheet.Device{}), state.New()
-	old.Apply(1, state.Command{Genesis: &state.Genesis{Limits: state.Limits{Min: 1200, Max: 3100, MinEnclave: 1}, Cap: 4400, Nodes: "n[1-2]"}})
+	old.Apply(1, state.Command{Format: state.Format3, Genesis: &state.Genesis{Limits: state.Limits{Min: 1200, Max: 3100, MinEnclave: 1}, Cap: 4400, Nodes: "n[1-2]"}})
 	d.state = old
 	if d.restart(true); !d.takesNewManager() {
-		t.Error("an upgrade from 0.3.0 or older needs an operator")
+		t.Errorf("an upgrade from 0.3.0 or older has the doubts %b", d.state.Doubts)
 	}
 }
 

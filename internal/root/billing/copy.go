@@ -16,6 +16,11 @@ func (b *Book) AwaitsCopy(r *Run, i *Inheritance) bool {
 	return i.Epoch != b.LastRecord>>32 && b.Inheriting() && b.gainsCopy(r, i)
 }
 
+// Outdates reports whether a copy was made before the run's last recount had ended. It may then have the wrong shares.
+func (r *Run) Outdates(copied *Inheritance) bool {
+	return r.From+copied.Lasted < r.Recounted+Patience.Milliseconds()
+}
+
 func (b *Book) takeCopy(r *Run, i *Inheritance) {
 	r.Copy = Slice{Period{r.From, r.From + i.Lasted}, i.measurement()}
 	r.Revival.Earlier = max(r.Revival.Earlier, i.Unwitnessed.Within)

@@ -118,7 +118,9 @@ func (b *Book) recount(r *Run, c *Recount) {
 	}
 	defer b.spare(r, c.Nodes, c.Period)()
 	r.recount(c.Period)
-	r.Outranked = true
+	if r.Outranked = true; b.Format7 {
+		r.Recounted = b.Now
+	}
 	b.note(r)
 }
 

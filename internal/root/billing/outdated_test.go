@@ -156,3 +156,21 @@ func TestARestoredRunIsCutWhereAFileShowsThatAMonthsEndHadCutIt(t *testing.T) {
 		t.Errorf("it has %d runs, and the first is %+v", w.book.CountRuns("7"), w.book.Find(job))
 	}
 }
+
+func TestWitnessesDoNotStretchACopyOverARunThatDatesHaveAdded(t *testing.T) {
+	w := newWorld(t)
+	backup := w.backUp()
+	w.pass(4000)
+	file := w.book.Bequest(w.book.Find(w.start("7", 1, 1)))
+	w.clock.Now += 10_000
+	w.restore(backup, 2)
+	w.silent = ranges.Of(1)
+	w.offerKept([]Record{file.Record}, file)
+	dated := w.place(Key{"7", noon + 2000}, power.Normal, ranges.Of(1))
+	w.end(dated, w.date()-noon-14_000, Dated)
+	w.silent, w.edit = nil, func(a *wire.Answer) { a.Vouched = a.Until }
+	w.pass(10_000)
+	if w.wantBill(dated, 18_000, 12_000, 0); w.last(file.Key).Sums.Had != 0 {
+		t.Errorf("the copy has become %+v", w.last(file.Key))
+	}
+}

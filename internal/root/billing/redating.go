@@ -29,7 +29,7 @@ func (b *Book) mayReopen(kept *Inheritance) bool {
 	ended := b.timeOf(kept.Started) + kept.Lasted
 	if b.Format7 {
 		isRecent := ended > max(b.earliestKnown(), b.LastLost.Until-Memory.Milliseconds()) && ended <= b.LastLost.Until
-		return isRecent && len(kept.On) > 0 && b.weight < usualWeight
+		return isRecent && len(kept.On) > 0 && b.weight < mostWeight/2
 	}
 	isRecent := ended > max(b.LastLost.From, b.ForgottenUntil, b.LastLost.Until-Memory.Milliseconds()) && ended < b.LastLost.Until
 	return b.Format5 && isRecent && kept.isPlain() && b.weight < usualWeight

@@ -180,6 +180,8 @@ func (b *Book) beforeNextRun(r *Run, at int64) int64 {
 	for _, next := range b.byID[r.ID] {
 		if next.From > r.From {
 			at = min(at, next.From)
+		} else if b.Format7 && next.Revival == nil && next != r && next.Until > r.From && r.EndGuessed { // dates have added it over the copy of a run that had just begun
+			at = min(at, r.From)
 		}
 	}
 	return at

@@ -59,6 +59,8 @@ type Run struct {
 
 	Unsurveyed Period `cbor:",omitzero" format:"5"` // its slices may have missed the peak in this time
 
+	Recounted int64 `cbor:",omitempty" format:"7"` // when a neighbour's change last had some of its time counted again
+
 	Resized int64 `cbor:",omitempty" format:"5"` // when a scheduler's dates last changed its nodes
 
 	// Disturbed is the time in which its stays have changed, so that other runs on its nodes may have been counted wrongly.

@@ -143,7 +143,7 @@ func (t *timeline) nearest(date int64, edgeOf func(stretch) int64) int64 {
 	best, least := date, int64(dateSlack)
 	for _, run := range t.booked {
 		edge := edgeOf(run)
-		if distance := max(edge-date, date-edge); distance <= least && run.length() > 0 && !t.isCut(edge) {
+		if distance := max(edge-date, date-edge); distance <= least && (run.length() > 0 || run.guessed && t.Format7) && !t.isCut(edge) {
 			best, least = edge, distance
 		}
 	}

@@ -24,7 +24,7 @@ var runningKey = []byte("running")
 // runningCopies has the fullest copy of each run.
 type runningCopies map[billing.Key]billing.Inheritance
 
-// follow renews those of some runs' copies that have reached an age. A run has one from its start until its record is saved, since that may never happen.
+// follow renews those of some runs' copies that have reached an age, or are outdated. A run has one from its start until its record is saved, since that may never happen.
 func (copies runningCopies) follow(book *billing.Book, runs []*billing.Run, age int64) (added bool) {
 	for _, r := range runs {
 		switch old, found := copies[r.Key]; {
@@ -32,6 +32,8 @@ func (copies runningCopies) follow(book *billing.Book, runs []*billing.Run, age 
 		case found && book.AwaitsCopy(r, &old):
 		case r.Ended != 0 && r.Saved != nil:
 			delete(copies, r.Key)
+		case found && r.Outdates(&old):
+			copies[r.Key], added = book.Bequest(r), true
 		case book.Now-r.From-old.Lasted >= age, !found && r.Ended == 0:
 			copies[r.Key], added = book.Bequest(r), added || !found
 		}
