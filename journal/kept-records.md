@@ -27,7 +27,7 @@ Each count carries that gap, so it outlasts the neighbour, and a recount that is
 
 A marked sum gets a gap at once. Once its own job is dated, its nodes are asked again, and the fuller answer stands. Since the book then answers for all records, dates can add a job that no log had, also before the backup.
 
-**Cost.** Reopened records count towards the book's usual room of about 10,000 runs; beyond it they stay frozen. For an hour after a restore, each list and each call with dates walks the book once.
+**Cost.** Reopened records take up to half of the book's room, which is about 30,000 runs, for an hour; any more stay frozen. For an hour after a restore, each list and each call with dates walks the book once.
 
 ## Wrong guesses
 

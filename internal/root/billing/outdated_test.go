@@ -174,3 +174,15 @@ func TestWitnessesDoNotStretchACopyOverARunThatDatesHaveAdded(t *testing.T) {
 		t.Errorf("the copy has become %+v", w.last(file.Key))
 	}
 }
+
+func TestARecountOutdatesARunsCopy(t *testing.T) {
+	w := newWorld(t)
+	a, b := w.startSharing("a", Stake{GPUs: 3}), w.startSharing("b", Stake{GPUs: 1})
+	w.pass(10_000)
+	file := w.book.Bequest(w.book.Find(b))
+	atFirst := w.book.Find(b).Outdates(&file)
+	w.end(a, 6000, Dated)
+	if w.pass(1000); atFirst || !w.book.Find(b).Outdates(&file) {
+		t.Errorf("it is outdated at first is %v", atFirst)
+	}
+}

@@ -86,7 +86,7 @@ type KnownRun struct {
 	Stepped                   int64 // by how much the clocks have been stepped since Started was read; the other dates are by the present clocks
 	Owner                     billing.Owner
 	Resumed                   bool // it was said to go on from a suspension
-	Late, Unfinished          bool // as in stretch
+	Late, Kept, Unfinished    bool // as in stretch
 	EndGuessed, Final         bool
 }
 
@@ -94,6 +94,7 @@ type KnownRun struct {
 func RunsOf(book *billing.Book, id string) (runs []KnownRun) {
 	for _, r := range book.RunsOf(id) {
 		known := KnownRun{Started: r.Started, Stepped: book.DateOf(r.From) - r.Started, Owner: r.Owner, Resumed: r.Resumed, EndGuessed: r.EndGuessed, Final: r.Final, Unfinished: r.Unfinished}
+		known.Kept = r.CopiedAt != 0 && r.Copy.Millis > 0
 		if known.Late = book.IsAddedToLostTime(r); r.Ended != 0 {
 			known.Ended = book.DateOf(r.Until)
 		}

@@ -62,6 +62,7 @@ type stretch struct {
 	resumed           bool     // it follows a suspension, and not a start or a requeue
 	guessed           bool     // a recovery has lost its end, and nothing has dated that
 	late              bool     // it was added after a recovery, perhaps from as early as the book then allowed
+	kept              bool     // it has a sum from a file, which no other run can take over
 	final, unfinished bool     // as in billing.Run
 	line              *Line    // is set if fill has added it
 }
@@ -70,7 +71,7 @@ type stretch struct {
 func (d *Dater) timelineOf(line Line) *timeline {
 	t, j := &timeline{Dater: d, line: line, known: RunsOf(d.Book, line.Name)}, d.Cluster.Job(line.Name)
 	for _, known := range t.known {
-		run := stretch{key: known.Started, undated: between(known.UndatedFrom, known.UndatedUntil), resumed: known.Resumed, guessed: known.EndGuessed, final: known.Final, late: known.Late, unfinished: known.Unfinished}
+		run := stretch{key: known.Started, undated: between(known.UndatedFrom, known.UndatedUntil), resumed: known.Resumed, guessed: known.EndGuessed, final: known.Final, late: known.Late, kept: known.Kept, unfinished: known.Unfinished}
 		run.Interval = between(known.Started+known.Stepped, cmp.Or(known.Ended, stillRuns))
 		t.booked = append(t.booked, run)
 		if run.isOpen() && (j == nil || j.Started != run.key) {
@@ -296,7 +297,7 @@ func (t *timeline) add(whole stretch) {
 // join makes one run of that at i and the one before, if they touch and nothing that has been measured is lost by it.
 func (t *timeline) join(i int) {
 	first, second := &t.runs[i-1], t.runs[i]
-	young := second.From > t.At-youngRun
+	young := second.From > t.At-youngRun && !(second.kept && t.Format7)
 	revives := second.isOpen() && t.isBooked(*first) && first.key != t.Cluster.Job(t.line.Name).Started
 	twoUndated := first.undated.length() > 0 && second.undated.length() > 0 && first.undated.Until != second.undated.From
 	if first.Until != second.From || t.isBooked(second) && !young || revives || twoUndated || t.Format6 && billing.IsMonthsEnd(second.From) {

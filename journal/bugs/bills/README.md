@@ -214,3 +214,9 @@ Most of these entries patch the design of f1db4f7, in which every root worked ou
 - [Roots that started years later pushed their records out](years-off-push-out-the-records.md)
 - [A young run's copy kept dates from earlier time](young-copy-blocks-dates.md)
 - [A job that began shortly before a crash had no bill](young-job-lost-in-a-crash.md)
+- [A job paid for a whole node beside one whose end had no date](undated-end-bills-a-newer-sharer.md)
+- [After a restore, dates could not put a kept record right](kept-records-stay-frozen.md)
+- [After a restore, `job end` billed until the call with no gap](end-on-trust.md)
+- [A run that spanned two months' ends was cut only at the later](two-months-in-one-record.md)
+- [Three pods' ends were missed in outages](pods-ends-in-outages.md)
+- [Each page of a search read its whole day](page-of-a-search-reads-its-day.md)

@@ -9,3 +9,6 @@
 **Cost.** After such a start, going back needs the backup. A dead root that nobody gives up was [another bug](dead-root-in-upgrade-stops-bills.md).
 
 **Test.** `TestAReplicaThatWasGivenUpDoesNotHoldTheFormatBack`; on real processes `dead-root-stops-all-bills`.
+
+**Again.** The script later failed for another reason. Roots that have all stopped [wait for a cache](../../../docs/recovery.md#after-a-reboot-with-no-caches), and programs before 0.4.0 left none, so the documented upgrade leased and billed nothing until `confirm`.
+Those releases could remove no root, so their data now raises that doubt only if a cache knows of later roots. `TestDataFromBeforeRootsCouldBeRemovedNeedsNoCache` shows it.

@@ -20,3 +20,5 @@ page has lost its last entry.
 **Cost.** The file has a new format, and a root reads all of it when it starts: 1.5 s for 700,000 jobs in 452 MB, from the page cache of a busy host. Uses of the file now take turns, since a panic can leave bbolt's locks held.
 
 **Left.** Damage to a page's links while a root runs is found at the next check, and not before bbolt follows them. A damaged file is set aside whole.
+
+`bill-bit-flip` once failed with no energy from the emptied root, and that run's log was not kept. It was then right in 14 runs of 14, twelve of them six at a time on one core. The cause is not known.

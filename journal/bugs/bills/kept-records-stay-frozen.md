@@ -16,6 +16,23 @@
 
 **The checker** no longer excuses a job whose start a restore lost, or its neighbours. A restore used to excuse any gap, and now excuses only the time between the backup and the last restore.
 
-**Left.** Dates that come before the leader has read the files, which takes about a second, or while a root that may have records is down, add no time before the restore. The scheduler must repeat them.
+An independent test of that change, by a model, and seeds in which the scheduler behaves as Slurm does, then found these:
+
+| Shown by | Cause | Fix |
+|---|---|---|
+| `prompt-dates-bill-a-job-twice` | New with the change: a date no longer stopped at a copy of no length, and witnesses then stretched that copy over the dated run | Such a copy draws a near date to itself, and is not stretched over a dated run |
+| `restore-leaves-a-new-sharer-the-whole-node`, seed 980001951 | A sum was counted before the shares were known, or its correction was lost | A sum that yielded less than a dated neighbour had is marked |
+| `kept-record-pays-for-a-lost-rerun`, seed 981000591 | Only time before a job's first kept run counted as unheard of | All time outside its kept runs does |
+| `restore-brings-back-a-gone-neighbours-share`, `second-restore-bills-a-stale-share` | A copy kept its shares for up to 10 s after a recount | A recount renews it |
+| Seeds 981001382 and 383 | An old copy outweighed the run's corrected record | A record with a known end outdates all copies |
+| `dates-drop-a-kept-records-energy` | Dates joined two kept runs, and the second's sum was lost | They stay two |
+| Seeds 981000003 and 206 | Dates that came once, before the leader had read the files, added no lost time | They leave the bookmark, so the scheduler repeats them |
+| Seed 981001431 | A backup's run was counted without a guest that only a file had | That guest has it counted again |
+| Seeds 980001630 and 981001226 | A scheduler's end was drawn to one that no notice had dated | It is not |
+| Seed 980001998 | A month's end had cut a job that had ended unnoticed, and no date came | The first piece has a guessed end, and a gap since the last list |
+| `restore-moves-a-reruns-month` | A run that dates put wholly on other nodes kept its old ones' names | It takes the new ones |
+
+**Left.** The book reopens about 30,000 records; `many-kept-records-hide-a-dated-job` has 14,000. A crash within 3 s of a recount can keep a copy with the old shares.
+A start that the book had cut short stays up to 1.5 s late if another restore comes before its correction (seed 981000890).
 
 **Tests.** Those in `billing/outdated_test.go`, and seeds 980000070, 106, 558 and 731.
