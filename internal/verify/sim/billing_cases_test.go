@@ -146,7 +146,7 @@ func TestARestoredRunHasAGapForAsLongAsItMayHaveGoneOn(t *testing.T) {
 		"only a file has it, and it outlasts the restore":      {2 * second, 0, 0, 0, 28*second - unsure, 33 * second},
 		"a guest has half of its nodes":                        {12 * second, 0, 0, 4, 33 * second, 33 * second},
 		"a guest has all of its nodes but one":                 {12 * second, 0, 0, 7, 33 * second, 33 * second},
-		"a guest has all of its nodes, as its successor would": {12 * second, 0, 0, 8, 22 * second, 33 * second},
+		"a guest has all of its nodes, as its successor would": {12 * second, 0, 0, 8, 25 * second, 33 * second}, // its copy is renewed for 3 s
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
