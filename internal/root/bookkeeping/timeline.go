@@ -297,7 +297,7 @@ func (t *timeline) add(whole stretch) {
 // join makes one run of that at i and the one before, if they touch and nothing that has been measured is lost by it.
 func (t *timeline) join(i int) {
 	first, second := &t.runs[i-1], t.runs[i]
-	young := second.From > t.At-youngRun && !(second.kept && t.Format7)
+	young := second.From > t.At-youngRun && (!second.kept || !t.Format7)
 	revives := second.isOpen() && t.isBooked(*first) && first.key != t.Cluster.Job(t.line.Name).Started
 	twoUndated := first.undated.length() > 0 && second.undated.length() > 0 && first.undated.Until != second.undated.From
 	if first.Until != second.From || t.isBooked(second) && !young || revives || twoUndated || t.Format6 && billing.IsMonthsEnd(second.From) {
