@@ -24,10 +24,11 @@ Only the first and the last were built.
 `state/promises.go` records which starts were promised, and says how much room is left. `offers/promises.go` divides that among the lines with holds, in proportion to what their nodes could keep. What a silent line keeps comes off the others.
 A load is enforced once the ledger fits. A hall gives no node a new hold until the site has echoed it, so the site now echoes only after its cut.
 
-A daily limit is weighed again after each period. If it has no room then, it is no longer promised, like one that was saved after the holds. Otherwise one load would hold nodes back for good.
+At first a daily limit was weighed again after each period, so that one load would not hold nodes back for good. An independent test, by a model, then passed it by 17 and 78 kW on the second day (`daily-limit-loses-its-room-on-the-second-day`).
+A promise now lasts as long as its limit, which also took less code.
 
 ## Costs
 
-- Other nodes in an enclave with a hold are cut with it, until the limit starts. If every enclave has one, the whole machine may sit near its floors. `later_limit_binds` says so, and how to end it.
+- Other nodes in an enclave with a hold are cut with it, until the limit starts, and under a daily limit all day. If every enclave has one, the whole machine may sit near its floors. `later_limit_binds` says so, and how to end it.
 - Under a circuit's limit, the watts that this frees go to nobody else.
 - Nodes that hung before the load rose cannot be cut. That load stays pending, as it would under a present cap.

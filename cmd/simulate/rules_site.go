@@ -12,7 +12,7 @@ var siteRules = []rule{
 	{"credit: it is held until the hall has saved a lower one", "root/hallloads.go", "ping.Credit.Version == c.Published.Version, ping.Unpaid", "true, ping.Unpaid"},
 	{"credit: another hall gets it only once the sensors have shown the cuts", "root/state/credits.go", "s.proofs.lastFall = s.Revision", ""},
 	{"credit: an upgraded site holds what its last word promised", "root/state/credits.go", "l.Credit.Held = l.WhenSilent()", ""},
-	{"credit: a raise waits for the sensors", "root/hallloads.go", "s.Confirmed() >= raise.fall", "true"},
+	{"credit: a raise waits for the sensors", "root/hallloads.go", "s.Confirmed() >= raise.fall {", "true {"},
 	{"credit: what a hall is to pay is lent only if it can", "root/hallloads.go", "e.tenure.ping.KeepsCredit && e.whole().use.Stuck <= e.Held", "true"},
 	{"credit: a hall of 0.6.0 must have had time to hear of a lower one", "root/hallloads.go", "now.Sub(t.told.since) > offers.GiveUpAfter", "true"},
 	{"credit: what is held is not lent", "root/state/room.go", "max(watts, l.Credit.Held)", "watts"},

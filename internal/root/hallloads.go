@@ -160,6 +160,8 @@ func inProportion(claim, sum, room power.Watts) power.Watts {
 type creditRaise struct {
 	watts power.Watts
 	fall  uint64 // the site's revision that they must confirm
+
+	revision uint64 // the hall's, in place of the watts; see provenRoom
 }
 
 // nextCredit moves a hall's credit towards what is due, as far as the room for credits allows.
@@ -187,7 +189,7 @@ func (e *enclave) nextCredit(now clock.Time, c state.LoadCredit, due, room power
 		}
 	default:
 		if raise.watts == 0 {
-			*raise = creditRaise{fits, s.LastFall()}
+			*raise = creditRaise{watts: fits, fall: s.LastFall()}
 		}
 		if s.Confirmed() >= raise.fall {
 			next.Watts, *raise = max(min(raise.watts, fits), next.Watts), creditRaise{}
@@ -230,12 +232,26 @@ func (e *enclave) tellOfLoads(now clock.Time, ping *wire.HallPing, told *wire.Ce
 		return
 	}
 	// One side still follows the rules of 0.6.0, so the hall takes this word for its credit.
-	made := true
 	if !credit.IsKept() {
-		credit.Watts, made = due, s.Schedule.LoadsOf(e.Name).Counted >= counted && s.Holds(max(s.Ceiling(), s.Floors()))
+		credit.Watts = due
 	}
 	told.Counts, told.Unfit = credit.Watts, max(counted-credit.Watts, 0)
-	if made && credit.Watts >= e.unpayable(counted) || e.Hall.Outside() {
+	switch suffices := credit.Watts >= e.unpayable(counted); {
+	case e.Hall.Outside() || credit.IsKept() && suffices:
 		told.RoomMade = ping.Revision
+	case !credit.IsKept() && ping.Leader == e.Manager:
+		told.RoomMade = e.provenRoom(ping, suffices)
 	}
+}
+
+// provenRoom returns the RoomMade of a site that keeps no credits yet, or 0. Like the raise of a credit, that waits for the sensors.
+func (e *enclave) provenRoom(ping *wire.HallPing, suffices bool) (revision uint64) {
+	s, raise := e.leader.state, &e.tenure.raise
+	if raise.revision == 0 && suffices && s.Schedule.LoadsOf(e.Name).Counted >= ping.Loads.Counted && s.Holds(max(s.Ceiling(), s.Floors())) {
+		*raise = creditRaise{fall: s.LastFall(), revision: ping.Revision}
+	}
+	if s.Confirmed() >= raise.fall && s.Holds(max(s.Ceiling(), s.Floors())) {
+		revision, *raise = raise.revision, creditRaise{}
+	}
+	return revision
 }

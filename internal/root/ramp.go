@@ -40,6 +40,7 @@ type ramp struct {
 	fellFar bool        // those are more than may pass to other nodes in a second
 
 	transits transits
+	inUse    recent // the sums of the settings that may yet be the highest of late, highest first
 
 	inherited wire.Allowance // the last leader's, as far as it is known
 	logged    wire.Allowance // the last leader's, in its last entry
@@ -76,6 +77,9 @@ func (r *ramp) lower(fallen power.Watts) { r.allowed = max(r.allowed-float64(fal
 func (r *ramp) extend(now clock.Time, watts power.Watts) {
 	r.allowed += float64(watts)
 	r.transits.floors.add(now, watts)
+	for i := range r.inUse {
+		r.inUse[i].watts += watts
+	}
 	r.transits.fromHeadroom += max(watts, 0) // an entry may take the allowance before the next rebalance
 }
 
@@ -179,7 +183,7 @@ func (r *ramp) inherit(now clock.Time, a wire.Allowance) {
 	}
 	r.allowed = max(r.allowed+float64(a.Headroom-r.inherited.Headroom), 0)
 	r.transits.unknown.add(now, a.InTransit-r.inherited.InTransit)
-	r.inherited = a
+	r.inherited, r.inUse = a, nil
 }
 
 // fall takes watts that an enclave's nodes have lost off the ramp. It takes no more than the enclave and its leaving nodes hold, because
@@ -240,6 +244,7 @@ func (l *leader) rampedHeadroom(now clock.Time) power.Watts {
 	usable := min(min(float64(wanted+unheard)+inHand, float64(headroom))+float64(r.transits.fromWants), float64(l.cap.Headroom()))
 	kept := min(r.allowed, usable+float64(r.transits.fromHeadroom+r.band.watts))
 	r.allowed, r.raised = max(min(r.allowed+rise, goal), kept), now
+	r.allowed = min(r.allowed, l.mostInUse(now, perSecond)+inHand+float64(r.transits.fromHeadroom+r.band.watts))
 	r.binds = power.Watts(r.allowed) < min(wanted, headroom)
 	r.shared, r.fellFar = min(power.Watts(r.allowed)+offRamp, headroom), float64(r.falls.sumSince(l.handoverBegan(now))) > passing
 	r.reach = min(power.Watts(r.allowed+inHand)+offRamp, l.cap.Headroom())

@@ -156,6 +156,9 @@ func TestAProvenCacheRaisesTheDoubtAtAnyTimeWhicheverRootHearsIt(t *testing.T) {
 				return
 			}
 			d.elsewhere[0] = consensus.Caches{}
+			if d.state.Check(&state.Request{Kind: state.AddRoot, To: "r4:7400"}) == nil {
+				t.Error("a change of the roots could make their list look later")
+			}
 			if d.restart(false, stale); d.takesNewManager() {
 				t.Fatal("a restart and an old cache have ended the doubt")
 			}

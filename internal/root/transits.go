@@ -16,6 +16,10 @@ const (
 
 	// arrivalTime is how long watts stay in transit after the leader has seen their change end, for the wants that follow it.
 	arrivalTime = 500 * time.Millisecond
+
+	// Watts leave the ramp once they have not been drawn for unusedHandovers and a node's term. A moved node on a slow device needs more than
+	// two to climb back. One of cushionParts of a setting may lie above the draw.
+	unusedHandovers, cushionParts = 3, 50
 )
 
 // transits are the watts that a ramp keeps because their nodes still want them, and are about to get them back. They
@@ -74,6 +78,26 @@ func (l *leader) followTransits(now clock.Time) {
 	unread := t.unread.sumSince(now.Add(-2 * l.state.LongestSettle()))
 	t.fromWants = leaving + t.moves.sumUnderWay(now, moversBegan, t.awaited) + unread
 	t.fromHeadroom = floors + t.unknown.sumSince(began)
+}
+
+// mostInUse returns the most that the nodes have lately drawn above their floors, with their cushions, and what the ramp has added in that time.
+// Nodes that never stop moving keep wanting watts that they never get. Those must leave the ramp in the end, or others could take them in one jump.
+func (l *leader) mostInUse(now clock.Time, perSecond float64) float64 {
+	r, memory := &l.ramp, unusedHandovers*now.Sub(l.handoverBegan(now))+lease.NodeTerm
+	var inUse power.Watts
+	for _, e := range l.enclaves {
+		if t := &e.tenure.summary.Totals; e.heardLately(now) && e.Hall == nil && (e.lease.Hold() == 0 || e.stuck() == 0) {
+			inUse += min(max(t.Setting-t.Floors, 0), e.drawn+t.Setting/cushionParts)
+		} else { // its nodes may draw more than it can tell
+			inUse += e.whole().Held()
+		}
+	}
+	if len(r.inUse) == 0 {
+		inUse = max(inUse, power.Watts(r.allowed))
+	}
+	outdated := func(t timedWatts) bool { return t.watts <= inUse || now.Sub(t.at) > memory }
+	r.inUse = append(slices.DeleteFunc(r.inUse, outdated), timedWatts{inUse, now})
+	return float64(r.inUse[0].watts) + perSecond*memory.Seconds()
 }
 
 // sumUnderWay is sumSince for changes that were last seen under way at some time. Once that is past, only new amounts count.

@@ -74,7 +74,9 @@ func (s *State) keptByHolds() map[*Circuit]power.Watts {
 		}
 	}
 	for _, e := range s.Enclaves {
-		if e.Hall != nil && e.LongestHold() != 0 {
+		if e.Hall != nil && s.Format() >= Format7 {
+			all += max(e.keeper(nil).Most, 0)
+		} else if e.Hall != nil && e.LongestHold() != 0 {
 			all += e.Overstays()[wire.Whole].Held
 		}
 		for _, n := range e.Members {

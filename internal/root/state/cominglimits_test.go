@@ -182,7 +182,7 @@ func TestALaterLimitKeepsItsRoomUntilItsStart(t *testing.T) {
 	wantRoom(0)
 }
 
-func TestADailyLimitIsPromisedOnlyTheRoomThatItHasWhenAPeriodEnds(t *testing.T) {
+func TestADailyLimitKeepsItsRoomOnEveryDay(t *testing.T) {
 	a := withKeptWatts(t)
 	daily := &Times{From: calendar.First, Daily: &calendar.Hours{Start: 600, End: 660}, Zone: "UTC", Offsets: calendar.OffsetsOf(time.UTC)}
 	a.ask(Request{Kind: SetCap, Watts: a.LowestCap() + 500}, "")
@@ -192,8 +192,11 @@ func TestADailyLimitIsPromisedOnlyTheRoomThatItHasWhenAPeriodEnds(t *testing.T) 
 	if a.ask(Request{Kind: SetLoad, Name: "cooling", Watts: 100, Now: secondsIn(day)}, ""); len(a.Shortfalls(power.Max)) != 1 {
 		t.Fatal("its second period has lost its room")
 	}
-	if a.tell(Update{Now: secondsIn(2 * day)}); len(a.Shortfalls(power.Max)) != 0 {
-		t.Fatal("the nodes are held back for good")
+	if a.tell(Update{Now: secondsIn(2 * day)}); len(a.Shortfalls(power.Max)) != 1 {
+		t.Fatal("its third period has lost its room")
+	}
+	if a.ask(Request{Kind: RemoveLimit, Name: "peak", Now: secondsIn(2 * day)}, ""); len(a.Schedule.Promises) != 0 {
+		t.Fatal("its promise has outlasted it")
 	}
 }
 

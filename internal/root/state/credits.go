@@ -61,6 +61,8 @@ func (s *State) RoomForCredits() power.Watts {
 		return 0
 	case s.Schedule.MeterSeesHalls():
 		return power.Max
+	case !s.keepsPromises(): // or a hall would call its load enforced in a later limit's room
+		return 0
 	}
 	draw := s.mayDraw(s.capBudget())
 	room := s.RoomForHallsLoads(Now) - max(draw.Now-draw.OnceRaised, 0)

@@ -85,7 +85,7 @@ func (s *State) enterFormat7() {
 	s.findUnlimited()
 	s.keepAllReserves()
 	s.findLongestWrites()
-	s.followPromises()
+	s.findPromises()
 }
 
 // CheckFormat refuses a request that some root would not understand. The leader asks before it writes

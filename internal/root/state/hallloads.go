@@ -105,7 +105,10 @@ func (s *State) hearHallLoads(reports []HallLoads) {
 		if r.Counted > r.Metered {
 			l.Assumed = r.Counted
 		}
-		l.Credit = s.creditAfter(s.CreditOf(r.Hall), r.Credit)
+		l.Credit = s.CreditOf(r.Hall)
+		sc.Loads = with(sc.Loads, l) // the room for its credit depends on it
+		sc.sum()
+		l.Credit = s.creditAfter(l.Credit, r.Credit)
 		if sc.Loads = with(sc.Loads, l); r.Loads == (wire.Loads{}) && l.Credit.Held == 0 {
 			sc.Loads = without(sc.Loads, l.Name)
 		}

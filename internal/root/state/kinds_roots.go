@@ -15,13 +15,21 @@ func rootKinds() kindTable {
 	return kindTable{
 		AddRoot: {
 			terms: terms{Admins, atEither, mayLower, unbounded, bySensors, everyNode}, format: Format4,
-			plan: planNothing, bounds: boundsNothing,
+			plan: (*State).planRootChange, bounds: boundsNothing,
 		},
 		RemoveRoot: {
 			terms: terms{Admins, atEither, mayLower, unbounded, bySensors, everyNode}, format: Format4,
-			plan: planNothing, bounds: boundsNothing,
+			plan: (*State).planRootChange, bounds: boundsNothing,
 		},
 	}
+}
+
+// planRootChange keeps roots that may have been rolled back from making a list that would pass for later than today's.
+func (s *State) planRootChange(*Request) (func(), *Refusal) {
+	if s.Doubts.Has(DoubtDisks) {
+		return nil, refuse(Conflict, "these roots may have been rolled back, so they cannot be changed; start today's roots, or if these are today's, say `wattlease confirm` first")
+	}
+	return func() {}, nil
 }
 
 // RootChange adds root ID at Address or, without one, removes it.

@@ -138,14 +138,10 @@ func (s *State) planAddLimit(r *Request) (func(), *Refusal) {
 // saveLimit puts a new or changed limit in the schedule. If the limit applies now, this entry waits until it is met.
 func (s *State) saveLimit(l NamedLimit) {
 	s.markReplaced(func(p Pending) bool { return p.Coming && p.Limit == l.Name && s.Schedule.undoesComing(&l) })
-	promised, found := find(s.Schedule.Promises, l.Name)
-	if found && s.Schedule.undoesComing(&l) {
-		promised = Promise{}
-	}
+	s.promise(&l)
 	s.Schedule.Limits = with(s.Schedule.Limits, l)
 	s.updateCeiling()
-	p := s.waitForLimit(l)
-	if s.promise(&l, p.Cap > l.Watts && !p.Coming, promised); p.Cap < power.Max || p.Coming {
+	if p := s.waitForLimit(l); p.Cap < power.Max || p.Coming {
 		s.Pending = append(s.Pending, p)
 	}
 }

@@ -10,48 +10,46 @@ import (
 // refused. But nobody can refuse a load, or a hall's new hold. So until the limit starts, the enclaves that have nodes with holds
 // are leased no more than those nodes could keep under it. Package offers sees to that.
 
-// Promise is the verdict on a limit's next start.
+// Promise is the room that a limit has been promised for each of its starts.
 type Promise struct {
 	Limit string
-	Start int64
-	Watts power.Watts `cbor:",omitempty"` // as promised, which a change may have left above the limit's; 0 for no promise
+	Watts power.Watts // a change may have lowered the limit's since
 	Taken uint64      `cbor:",omitempty"` // the revision of a load whose rise the leases have yet to follow
 }
 
 func (p Promise) name() string { return p.Limit }
 
-// followPromises weighs each start of a limit once: when the limit is saved, or the period before has ended.
-func (s *State) followPromises() {
-	if s.Format() < Format7 || len(s.Schedule.Limits)+len(s.Schedule.Promises) == 0 {
-		return
+// promise comes before a limit is saved. One that has no room for all holds keeps only what was promised of the limit that it replaces.
+func (s *State) promise(l *NamedLimit) {
+	sc := &s.Schedule
+	switch p, found := find(sc.Promises, l.Name); {
+	case s.Format() < Format7:
+	case !s.prospects().mayBeBroken(l):
+		sc.Promises = with(sc.Promises, Promise{l.Name, l.Watts, p.Taken})
+	case found && sc.undoesComing(l):
+		sc.Promises = without(sc.Promises, l.Name)
 	}
-	sc, ahead := &s.Schedule, s.prospects()
-	var promises []Promise
-	for i := range sc.Limits {
-		l := &sc.Limits[i]
-		next, found := l.Next(sc.Window.From)
-		if !found || l.Name == CapRamp {
-			continue
-		}
-		p, _ := find(sc.Promises, l.Name)
-		if p.Limit == "" || p.Start != next.From {
-			p = Promise{Limit: l.Name, Start: next.From}
-			if first, _ := l.Next(l.From); first == next && s.isToCome(l) && !s.isAwaited(l) || !ahead.mayBeBroken(l) {
-				p.Watts = l.Watts
-			}
-		}
-		promises = append(promises, p)
-	}
-	sc.Promises = promises
 }
 
-// promise follows the saving of a limit. One that has no room for all holds keeps only what was promised of the limit that it replaces.
-func (s *State) promise(l *NamedLimit, hasRoom bool, old Promise) {
-	if p, found := find(s.Schedule.Promises, l.Name); found {
-		if p.Watts, p.Taken = old.Watts, old.Taken; hasRoom {
-			p.Watts = l.Watts
+// findPromises gives Promises its first value.
+func (s *State) findPromises() {
+	sc, ahead := &s.Schedule, s.prospects()
+	for i := range sc.Limits {
+		l := &sc.Limits[i]
+		first, _ := l.Next(l.From)
+		if l.Name != CapRamp && (first.From > sc.Window.Until && !s.isAwaited(l) || !ahead.mayBeBroken(l)) {
+			sc.Promises = with(sc.Promises, Promise{Limit: l.Name, Watts: l.Watts})
 		}
-		s.Schedule.Promises = with(s.Schedule.Promises, p)
+	}
+	sc.endPromises()
+}
+
+// endPromises drops those of limits that have ended, or were removed.
+func (sc *Schedule) endPromises() {
+	for _, p := range sc.Promises {
+		if l, found := sc.Limit(p.Limit); !found || l.Ended(sc.Window) {
+			sc.Promises = without(sc.Promises, p.Limit)
+		}
 	}
 }
 
@@ -97,7 +95,7 @@ func (s *State) lowestPromises() (lowest []Promise) {
 		}
 		l := &sc.Limits[place]
 		switch i := slices.Index(circuits, l.Circuit); {
-		case p.Watts == 0 || i >= 0 && lowest[i].Watts <= p.Watts || !s.isToCome(l):
+		case i >= 0 && lowest[i].Watts <= p.Watts || !s.isToCome(l):
 		case i >= 0:
 			lowest[i] = p
 		default:
@@ -185,6 +183,11 @@ func (s *State) prunePromises() (first uint64) {
 		}
 	}
 	return first
+}
+
+// keepsPromises reports whether the leases leave every promised limit its room.
+func (s *State) keepsPromises() bool {
+	return !slices.ContainsFunc(s.Shortfalls(power.Max), func(short Shortfall) bool { return s.kept(short) > short.Room })
 }
 
 // kept returns what the nodes with holds may have now. A line's reserve is for its quarantined devices alone, which the room allows for.

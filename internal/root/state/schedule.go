@@ -85,7 +85,7 @@ func (s *State) applySchedule() {
 	}
 	s.followRisingRamps()
 	s.startComingWaits()
-	s.followPromises()
+	sc.endPromises()
 }
 
 // spent reports whether a limit has ended, and risen past the present cap.

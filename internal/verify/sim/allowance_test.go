@@ -15,6 +15,7 @@ import (
 func TestRampSeeds(t *testing.T) {
 	t.Parallel()
 	offsets := []uint64{239, 561, 775, 1380, 2540, 2833, 5208, 6768, 8483, 9125, 9600, 10413, 10452, 10832, 10886, 12786, 12825, 18286} // these once failed
+	offsets = append(offsets, FirstRestlessSeed-FirstRampSeed+117, FirstRestlessSeed-FirstRampSeed+455, 691, 1274)
 	for offset := range uint64(20) {
 		offsets = append(offsets, offset, FirstBandSeed-FirstRampSeed+offset, FirstRestlessSeed-FirstRampSeed+offset)
 	}

@@ -55,16 +55,18 @@ func (loads watchedLoads) sum(counts func(watchedReading) bool) (sum power.Watts
 	return sum
 }
 
-// hasJustFallen reports whether some reading that is not yet overdue is lower than the one before it.
-func (loads watchedLoads) hasJustFallen(overdue func(watchedReading) bool) bool {
+// highest adds up the highest reading of each load that a later one has not yet had the time to replace.
+func (loads watchedLoads) highest(overdue func(watchedReading) bool) (sum power.Watts) {
 	for _, readings := range loads {
-		for i := len(readings) - 1; i > 0 && !overdue(readings[i]); i-- {
-			if readings[i].watts < readings[i-1].watts {
-				return true
+		var watts power.Watts
+		for _, r := range slices.Backward(readings) {
+			if watts = max(watts, r.watts); overdue(r) {
+				break
 			}
 		}
+		sum += watts
 	}
-	return false
+	return sum
 }
 
 // recentMost has the values that may yet be the highest of some time, highest first.
@@ -113,8 +115,8 @@ func (c *siteChecker) checkEnforcedLoads() {
 		}
 		found += h.everFound
 	}
-	if limit := c.cap.forLedger(); loads > 0 && c.cap.settings+loads > limit+found {
-		c.fail("cap_change", "loads of %d W are called enforced, but the site's settings may sum to %d W with %d W in force", loads, c.cap.settings, limit)
+	if limit := c.cap.forLedger(); loads > 0 && c.cap.bounds+loads > limit+found {
+		c.fail("cap_change", "loads of %d W are called enforced, but the site's bounds may sum to %d W with %d W in force", loads, c.cap.bounds, limit)
 	}
 }
 
@@ -138,19 +140,18 @@ func (c *siteChecker) checkOverdueLoads(grace time.Duration) {
 		if h.hasDistrustedDevice() {
 			h.distrusted = c.now
 		}
-		kept := min(base, h.theCap().settings)
+		kept := min(base, h.theCap().bounds)
 		switch {
 		case c.now < h.apart.Add(grace): // the site can neither learn of its loads, nor take back the room that it has given them
 			own = min(own, max(e.Hall.Base-uncut, 0))
 		case c.now < h.distrusted.Add(grace): // its base is set aside for that device, and not for its loads
-		case h.loads.hasJustFallen(overdue): // its credit may have been due to the higher reading
-		default:
-			kept = base - own
+		default: // its credit may be what its base could not pay of a higher reading
+			kept = base - own + min(own, max(h.loads.highest(overdue)-max(base-uncut, 0), 0))
 		}
 		loads, least = loads+own, least+h.mostKept.follow(c.now, grace, max(uncut, kept))
 	}
-	if limit := c.cap.inForce(c.now, grace); loads > 0 && c.cap.settings+loads > limit && c.cap.settings > least {
-		c.fail("cap", "the site's settings may sum to %d W beside loads of %d W, with %d W in force; cuts could reach %d W", c.cap.settings, loads, limit, least)
+	if limit := c.cap.inForce(c.now, grace); loads > 0 && c.cap.bounds+loads > limit && c.cap.bounds > least {
+		c.fail("cap", "the site's bounds may sum to %d W beside loads of %d W, with %d W in force; cuts could reach %d W", c.cap.bounds, loads, limit, least)
 	}
 }
 

@@ -78,3 +78,32 @@ func TestAHallsNewHoldWaitsUntilItsLoanFitsALaterLimitOfItsSite(t *testing.T) {
 	}
 	s.reach(hallBase+300, siteCap-hallBase-300)
 }
+
+func TestAHallsLoadWaitsForTheRoomOfItsSitesLaterLimit(t *testing.T) {
+	s := newSiteScript(t, "ideal", 0)
+	s.east.holding = true
+	s.enforce(s.limitAhead("", hallBase+siteCap/2+200))
+	hold := s.askOf(s.east, state.Request{Kind: state.SetHardware, Nodes: "n[1-4]", Hold: datasheet.KeepSetting.Spec()}).Revision
+	if !s.isEnforcedIn(s.east, hold) {
+		t.Fatal("the hold waits")
+	}
+	s.reach(siteCap/2, siteCap/2)
+	heal := s.lose(s.between(processesOf(s.east.world.nodes), processesOf(s.east.managers), false))
+	s.wait(loweringLimit)
+	reading := s.read(s.west, hallSpare+500)
+	if s.isEnforcedIn(s.west, reading) {
+		t.Fatal("it is called enforced")
+	}
+	if heal(); !s.isEnforcedIn(s.west, reading) {
+		t.Fatal("it waits for good")
+	}
+}
+
+func TestOneHoldInAHallTakesOnlyItsOwnRangeOfALaterLimit(t *testing.T) {
+	s := newSiteScript(t, "ideal", 0)
+	s.east.holding = true
+	s.askOf(s.east, state.Request{Kind: state.SetHardware, Nodes: "n1", Hold: datasheet.KeepSetting.Spec()})
+	s.wait(time.Second)
+	s.enforce(s.limitAhead("", 2*hallBase+usualRange.Span()+500))
+	s.save(state.Request{Kind: state.AddHall, Name: "north", Watts: 500})
+}

@@ -384,3 +384,32 @@ func TestASiteIsInForceOnceAHallHasTakenItsLoadOffItsOwnNodes(t *testing.T) {
 		t.Fatal("the ceiling is called enforced over a load that has no room")
 	}
 }
+
+func TestASiteOfTheLastFormatTellsOfRoomOnlyOnceTheSensorsShowIt(t *testing.T) {
+	s := newSiteScript(t, "bmc", 0, func(s *siteScript) { s.upgradedAt = clock.Never })
+	reading := s.read(s.east, hallSpare+500)
+	s.until("the site's ledger fits", func() bool { return s.log.state.Schedule.Loaded > 0 && s.log.state.Holds(s.log.state.Ceiling()) })
+	fall := s.log.state.LastFall()
+	s.until("the load is enforced", func() bool { return s.east.log.state.Enforced(reading) })
+	if s.log.state.Confirmed() < fall || s.log.state.Format() != state.Released {
+		t.Fatal("the other hall's sensors have not shown its cut, or the site was upgraded")
+	}
+}
+
+func TestAHallsLoadKeepsItsRoomWhileTheSitesMeterComesAndGoesBehindACut(t *testing.T) {
+	s := newSiteScript(t, "ideal", 0)
+	s.leaveAboveBases(400)
+	meter := state.Request{Kind: state.SetLoad, Name: "feed", Watts: 300, Meter: state.Metered{IncludesNodes: true}}
+	s.enforceLoad(s.east, 300)
+	s.wait(time.Second) // for its credit
+	s.lose(s.site.link(s.east))
+	s.wait(loweringLimit)
+	s.askOf(s.west, state.Request{Kind: state.SetCap, Watts: 5000}) // the checker counts the load twice while the meter sees it
+	s.wait(time.Second)
+	s.enforce(meter)
+	s.save(state.Request{Kind: state.RemoveLoad, Name: meter.Name})
+	s.askOf(s.west, state.Request{Kind: state.SetCap, Watts: 4 * highest})
+	s.enforceLoad(s.east, 700)
+	s.wait(loweringLimit)
+	s.reach(hallBase-400, hallBase+100)
+}

@@ -14,6 +14,7 @@ func isLoadedSeed(seed uint64) bool { return FirstLoadedSeed <= seed && seed < F
 
 var loadFeatures = []feature{
 	{name: "loads in a site", oneIn: 1, siteEvents: loadsInASite},
+	{name: "a meter that reads every second", oneIn: 3, siteEvents: []siteFault{(*siteStorm).readEverySecond}},
 	{name: "loads on circuits", oneIn: 1, events: []act{(*storm).meterCircuits}},
 }
 
@@ -32,6 +33,15 @@ func (s *siteStorm) meterHalls(*watchedHall) {
 func (s *siteStorm) meterHall(h *watchedHall) {
 	all := h.extremes()
 	s.meter(h.storm, (all.Max-all.Min)/pick[power.Watts](s.world, 1, 2, 8))
+}
+
+// readEverySecond has a load waver around one level, for longer than a lowering takes.
+func (s *siteStorm) readEverySecond(h *watchedHall) {
+	all := h.extremes()
+	level := s.watts(100, max((all.Max-all.Min)/2, 100))
+	for second := range 15 {
+		s.soon(time.Duration(second)*time.Second, func() { h.request(loadOf(s.watts(level*19/20, level), 600, 0)) })
+	}
 }
 
 func (s *siteStorm) meterSite(*watchedHall) {

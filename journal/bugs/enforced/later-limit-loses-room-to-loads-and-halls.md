@@ -8,4 +8,12 @@
 
 **Fix.** Until the limit starts, enclaves and halls with holds are [leased no more than it leaves them](../../promised-room.md). A longer or lower limit keeps what the first was promised.
 
+An independent test of this fix, by a model, found three holes, which are closed.
+
+| Script | Cause |
+|---|---|
+| `daily-limit-loses-its-room-on-the-second-day` | A promise ended with the limit's first period |
+| `halls-load-is-enforced-in-a-later-limits-room` | A hall calls its load enforced once it has a credit. No credit now rises while the leases pass a promised limit |
+| `one-hold-refuses-every-new-base` | The refusals took a hall with any hold to keep 10 GW. They now go by the same bound as the cuts |
+
 **Tests.** Those of `sim/promises_test.go`, `TestALaterLimitKeepsItsRoomUntilItsStart`, and the seeds from 110 and 130 billion. With `HOW=load`, `later-limit-loses-its-room-for-holds` judges the limit again, and the load must be enforced too.

@@ -45,3 +45,4 @@
 - [Lower floors cost slow nodes watts under a ramp](floors-leave-transit-unread.md)
 - [A ramp was called enforced over devices in quarantine](ramp-enforced-over-a-quarantine.md)
 - [An election dropped the watts of a floor that had just been lowered](election-drops-a-lowered-floor.md)
+- [Nodes that never stopped moving kept watts on the ramp that nobody drew](ceaseless-moves-hide-a-fall.md)

@@ -17,5 +17,4 @@ Keeping it fixed hid the end of their jobs, and 9 of 200 failed. So only a readi
 
 **Cost.** Under a ramp, the want of a node that has moved does not rise for one measurement. While a floor's watts are in transit, a rebalance looks at each node.
 
-**Left.** Moves that never pause for half a second can still hide a fall of the wants, by as much as is moving. They cannot hide a lower cap. A `bmc` node that is moved every 6 s is never measured in between, so a want that was guessed too high stays, and others can take the difference at once.
-That seems to be why seed 2200000000429 rises by 1.2 kW; 2200000000605 has not been traced. Of 4,000 other ramp seeds, 2000000010438 and 2000000012825 lose up to 1 kW. The first passed before this change, and the second did not.
+**Since.** Moves that never paused could still hide a fall, until [the allowance was held to the draw](ceaseless-moves-hide-a-fall.md).

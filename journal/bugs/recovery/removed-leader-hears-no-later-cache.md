@@ -12,6 +12,8 @@ The log keeps that version. So an old cache does not end the doubt after a resta
 
 The new script then showed a third cause. The doubt only kept new managers out, and one that had been taken went on being renewed. A leader in doubt now shares out nothing.
 
+An independent test of this fix, by a model, ended the doubt with `root add`, whose list passed for the later one (`change-of-roots-ends-a-proven-doubt`). Roots in doubt now refuse any change of the roots.
+
 **Rejected.** Believing several nodes together: one machine may hold many nodes' keys.
 
 **Cost.** A hello between roots has 32 more bytes, and an announcement up to 10. Programs of 0.6.0 skip both.
@@ -19,3 +21,5 @@ The new script then showed a third cause. The doubt only kept new managers out, 
 **Tests.** `TestAProvenCacheRaisesTheDoubtAtAnyTimeWhicheverRootHearsIt`, `TestADoubtCutsAManagerThatWasTakenBeforeIt`, and the two scripts. No seed has caches.
 
 **What is left.** A list that was learned from roots of 0.6.0, or by an agent of 0.6.0, has no proof, and keeps the bound of 30 minutes. Until some later cache is heard, [nothing differs](../../same-histories.md) from a power cut.
+
+Roots that were changed after the rollback, and before the cache is heard, still pass for later (`change-of-roots-hides-a-later-cache`). To tell, each list would have to carry the versions before it. Consensus compares its lists whole, and a root of 0.6.0 would drop that field, so this was not built.
