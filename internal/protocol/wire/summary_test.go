@@ -19,12 +19,15 @@ func TestASummaryCarriesTenYearsOfDips(t *testing.T) {
 	}
 }
 
-// A root sends curves that other goroutines read meanwhile. This fails only under the race detector.
+// A root sends curves that other goroutines read meanwhile. Only the race detector sees a write of the same values.
 func TestEncodingACurveOnlyReadsIt(t *testing.T) {
 	shared := new(water.Curve)
 	var encoders sync.WaitGroup
-	for range 2 {
-		encoders.Go(func() { new(Encoder).Append(nil, &Summary{Uses: []Use{{Wants: shared}}}) })
+	var sent [2]string
+	for i := range sent {
+		encoders.Go(func() { sent[i] = string(new(Encoder).Append(nil, &Summary{Uses: []Use{{Wants: shared}}})) })
 	}
-	encoders.Wait()
+	if encoders.Wait(); sent[0] != sent[1] {
+		t.Errorf("one curve was sent as %q and as %q", sent[0], sent[1])
+	}
 }
