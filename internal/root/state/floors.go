@@ -31,7 +31,7 @@ func (s *State) reserve(n *Node, reserved power.Watts) {
 
 // count adds a node to the totals.
 func (s *State) count(n *Node) {
-	n.counted = n.sums()
+	n.counted, s.reserves = n.sums(), knownReserves{}
 	s.countFloors(n.Circuit, n.counted)
 	if n.waitsForRoom() {
 		s.joinTurn(n)
@@ -83,7 +83,7 @@ func (g *growth) countAmended(n, amended *Node) {
 func (s *State) unreserve(n *Node) {
 	s.countFloors(n.Circuit, n.counted.negated())
 	s.leaveTurn(n)
-	n.counted = floorSums{}
+	n.counted, s.reserves = floorSums{}, knownReserves{}
 }
 
 func (s *State) planFloor(nodes []*Node, r *Request) (func(), *Refusal) {

@@ -107,7 +107,7 @@ func (s *State) recordStrayOverdraws(overdraws []StrayOverdraw) {
 
 // setOverdraw keeps the totals, and touches nothing.
 func (s *State) setOverdraw(n *Node, draw power.Watts) {
-	n.Overdraw = draw
+	n.Overdraw, s.reserves = draw, knownReserves{}
 	sums := n.sums()
 	more := floorSums{capacity: sums.capacity - n.counted.capacity, overdrawn: sums.overdrawn - n.counted.overdrawn, aside: sums.aside - n.counted.aside}
 	more.uncapped, more.untested = sums.uncapped-n.counted.uncapped, sums.untested-n.counted.untested

@@ -1,7 +1,9 @@
 package state
 
 import (
+	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"wattlease/internal/base/power"
@@ -42,6 +44,9 @@ func (s *State) Recount() error {
 		if inCircuit[c] != c.floors || held != c.held {
 			return fmt.Errorf("circuit %s has %+v and holds %v, and a recount gives %+v and %v", c.Name, c.floors, c.held, inCircuit[c], held)
 		}
+	}
+	if !maps.Equal(s.Reserves(), s.sumReserves()) {
+		return errors.New("the reserves of quarantines differ from a recount")
 	}
 	for place, n := range s.ordered {
 		if seat := s.seats[place]; seat != n.seat || seat.Node != n || seat.Number != n.Number || seat.Changed != &s.Enclave(n.Enclave).Jobs {

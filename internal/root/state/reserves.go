@@ -1,6 +1,8 @@
 package state
 
 import (
+	"slices"
+
 	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/ledger"
 )
@@ -20,18 +22,37 @@ type Reserve struct {
 	Unkept power.Watts // the part that may not be inside what the line holds
 }
 
-// Reserves returns those of all lines that have any.
+// knownReserves spares an entry that changes no node, such as a job's notice, a visit to every node in quarantine.
+type knownReserves struct {
+	byLine   map[*Line]Reserve
+	revision uint64 // in which they were added up; 0 once some node's sums have changed since
+}
+
+func (s *State) knowsReserves() bool {
+	revision := s.reserves.revision
+	return revision != 0 && !slices.ContainsFunc(s.Enclaves, func(e *Enclave) bool { return e.Roster >= revision })
+}
+
+// Reserves returns those of all lines that have any. The caller must not change them.
 func (s *State) Reserves() map[*Line]Reserve {
+	if s.knowsReserves() {
+		return s.reserves.byLine
+	}
+	return s.sumReserves()
+}
+
+func (s *State) sumReserves() map[*Line]Reserve {
 	if len(s.onTrial) == 0 {
 		return nil
 	}
 	reserves := map[*Line]Reserve{}
 	for _, n := range s.onTrial {
 		own := Reserve{n.counted.untested, s.unkept(budget{floorSums: n.counted})}
+		if own.Watts == 0 {
+			continue
+		}
 		for _, l := range s.linesOf(n) {
-			if r := reserves[l]; own.Watts > 0 {
-				reserves[l] = Reserve{r.Watts + own.Watts, r.Unkept + own.Unkept}
-			}
+			reserves[l] = Reserve{reserves[l].Watts + own.Watts, reserves[l].Unkept + own.Unkept}
 		}
 	}
 	return reserves
@@ -97,7 +118,35 @@ func (s *State) followReserves() {
 	if len(s.onTrial) == 0 || s.Format() < Format7 {
 		return
 	}
-	reserves := s.Reserves()
+	known := s.knowsReserves()
+	if !known {
+		s.reserves = knownReserves{s.sumReserves(), s.Revision}
+	}
+	reserves := s.reserves.byLine
+	if !known || s.mayLoseKept(reserves) {
+		s.followKept(reserves)
+	}
+	fitBesideReserves(s.Enclaves, s.Headroom(), reserves)
+	for _, c := range s.touched {
+		fitBesideReserves(c.Parts, s.CircuitHeadroom(c), reserves)
+	}
+}
+
+// mayLoseKept reports whether followKept has anything to do, though no node has changed.
+func (s *State) mayLoseKept(reserves map[*Line]Reserve) bool {
+	for l, r := range reserves {
+		if r.Unkept < r.Watts && l.Held < r.Watts {
+			return true
+		}
+	}
+	return slices.ContainsFunc(s.Enclaves, func(e *Enclave) bool {
+		r := reserves[&e.Line]
+		return r.Unkept < r.Watts && e.Manager.Manager == 0 || r.Unkept > 0 && e.Wired != e.Roster
+	})
+}
+
+// followKept stops counting a reserve as part of a lease that may lack it.
+func (s *State) followKept(reserves map[*Line]Reserve) {
 	for _, n := range s.onTrial { // in any order
 		s.takeReserveBack(n, n.Kept-n.counted.untested)
 		e := s.Enclave(n.Enclave)
@@ -109,10 +158,6 @@ func (s *State) followReserves() {
 		if n.counted.unkept > 0 { // the next offer may have watts that only this roster keeps from other nodes
 			e.Wired = e.Roster
 		}
-	}
-	fitBesideReserves(s.Enclaves, s.Headroom(), reserves)
-	for _, c := range s.touched {
-		fitBesideReserves(c.Parts, s.CircuitHeadroom(c), reserves)
 	}
 }
 

@@ -72,8 +72,9 @@ type State struct {
 	mismatches map[string]*Node    // every mismatched node, and some that no longer are
 	overdrawn  map[string]*Node    // those that have an Overdraw
 	onTrial    map[string]*Node    // those that are OnTrial
-	hung       map[string]*Node    // those that are Hung
-	format     Format              // see State.Format
+	reserves   knownReserves
+	hung       map[string]*Node // those that are Hung
+	format     Format           // see State.Format
 	proofs     proofs
 	leasesFit  bool // the entry being applied says that a hall's leases fit its base and its loan
 

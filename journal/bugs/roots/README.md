@@ -82,3 +82,4 @@
 - [Withdrawn roots outvoted the only later disks](withdrawn-roots-outvote-later-disks.md)
 - [`--without` did nothing for a root that ran with another cluster's disk](without-foreign-root.md)
 - [The leader's other work cost it the lead, and nodes their leases](work-delays-heartbeats.md)
+- [Thousands of quarantines stalled the roots](mass-quarantine-stalls-the-roots.md)
