@@ -233,7 +233,7 @@ func (c *Client) openSession(ctx context.Context, password string) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), SlowCall)
 	defer cancel()
 	session, err := schemas.CreateSession(l.api.WithContext(ctx), serviceRoot+"SessionService/Sessions", c.access.User, password)
-	switch err = explain(err); statusOf(err) {
+	switch err = explain(withoutPassword(err, password)); statusOf(err) {
 	case http.StatusUnauthorized, http.StatusForbidden, http.StatusBadRequest: // BMCs say each of a wrong password, and when they are full
 		if !isBusy(err.Error()) {
 			return c.refused(err)
@@ -248,6 +248,19 @@ func (c *Client) openSession(ctx context.Context, password string) error {
 	l.kept.Refusals = 0
 	l.save()
 	return nil
+}
+
+// withoutPassword is for a refused login. The standard's message for a value of the wrong form quotes that value.
+func withoutPassword(err error, password string) error {
+	if answer, ok := errors.AsType[*schemas.Error](err); ok {
+		escaped, _ := json.Marshal(password) // as in a body that could not be decoded
+		hide := strings.NewReplacer(password, "(not shown)", strings.Trim(string(escaped), `"`), "(not shown)").Replace
+		answer.Message = hide(answer.Message)
+		for i := range answer.ExtendedInfos {
+			answer.ExtendedInfos[i].Message = hide(answer.ExtendedInfos[i].Message)
+		}
+	}
+	return err
 }
 
 // CloseIdle ends the connections that are not in use.

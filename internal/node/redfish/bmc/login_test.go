@@ -2,10 +2,13 @@ package bmc
 
 import (
 	"context"
+	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -81,5 +84,30 @@ func TestCallsThatAreRefusedTogetherUseUpBothTries(t *testing.T) {
 				t.Errorf("%s: the password was refused %d times, and a call now gives %v", name, refusals.Load(), err)
 			}
 		})
+	}
+}
+
+func TestAPasswordThatABMCQuotesIsNotPassedOn(t *testing.T) {
+	for _, answer := range []string{
+		`{"error": {"message": "The value 'se\"cret' has the wrong format"}}`,
+		`{"error": {"@Message.ExtendedInfo": [{"Message": "The value 'se\"cret' has the wrong format"}]}}`,
+		`the wrong format: {"Password": "se\"cret"}`,
+	} {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.Method == http.MethodPost {
+				w.WriteHeader(http.StatusBadRequest)
+				_, _ = io.WriteString(w, answer)
+			} else {
+				_, _ = io.WriteString(w, "{}")
+			}
+		}))
+		file := filepath.Join(t.TempDir(), "password")
+		if err := os.WriteFile(file, []byte(`se"cret`), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		_, err := NewClient(Access{URL: server.URL, User: "u", PasswordFile: file}, "").Get(t.Context(), "/redfish/v1/Systems", new(struct{}))
+		if server.Close(); err == nil || strings.Contains(err.Error(), "cret") || !strings.Contains(err.Error(), "wrong format") {
+			t.Errorf("%s gives %v", answer, err)
+		}
 	}
 }
