@@ -225,7 +225,7 @@ func (a *Agent) Receive(from netip.AddrPort, m wire.Message) {
 // operator may know that a device takes longer than it says, and it is the agent that frees a cut's watts.
 func (a *Agent) setTiming(registered datasheet.Timing) {
 	timing := a.hardware.Slower(registered)
-	a.writes.timing, a.meter.sheet.Timing = timing, timing
+	a.writes.timing, a.meter.sheet.Timing, a.meter.untoldSettle = timing, timing, 0
 }
 
 // followMove forgets the seconds that another enclave was told of, or both might count them.

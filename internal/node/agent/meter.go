@@ -26,31 +26,32 @@ type meter struct {
 	// The readings of those moments teach the sensor's gain. A node of a parallel job may never be held back so plainly again.
 	firstCeiling power.Watts
 
-	began      clock.Time
-	cached     time.Duration // how old a reading may be when the device gives it
-	sampled    clock.Time    // 0 until there is a reading
-	awaited    clock.Time    // since when the next reading has been waited for, less the agent's pauses
-	draw       power.Watts
-	counted    power.Watts  // as in device.Reading
-	withheld   power.Watts  // as in device.Reading
-	rest       power.Watts  // as in device.Reading
-	tied       power.Watts  // as in device.Reading
-	throttled  bool         // as in device.Reading
-	incomplete bool         // as in device.Reading
-	guessed    power.Watts  // as in device.Reading
-	covers     uint64       // as in device.Reading
-	untested   bool         // as in device.Reading
-	parts      device.Parts // likewise
-	slack      bool         // likewise
-	unlimited  bool         // as in device.Reading
-	ungoverned bool         // as in device.Reading
-	retiring   bool         // as in device.Reading
-	measured   clock.Time   // of the last reading in which nothing was guessed
-	complete   clock.Time   // of the last reading that was not incomplete
-	mayLack    power.Watts  // the most that the node can have lacked since the reading before
-	conduct    conduct
-	dips       dips
-	undone     undoneCut
+	began        clock.Time
+	untoldSettle time.Duration // by how much the registered settle may be longer than the sheet's, until a manager has told of it
+	cached       time.Duration // how old a reading may be when the device gives it
+	sampled      clock.Time    // 0 until there is a reading
+	awaited      clock.Time    // since when the next reading has been waited for, less the agent's pauses
+	draw         power.Watts
+	counted      power.Watts  // as in device.Reading
+	withheld     power.Watts  // as in device.Reading
+	rest         power.Watts  // as in device.Reading
+	tied         power.Watts  // as in device.Reading
+	throttled    bool         // as in device.Reading
+	incomplete   bool         // as in device.Reading
+	guessed      power.Watts  // as in device.Reading
+	covers       uint64       // as in device.Reading
+	untested     bool         // as in device.Reading
+	parts        device.Parts // likewise
+	slack        bool         // likewise
+	unlimited    bool         // as in device.Reading
+	ungoverned   bool         // as in device.Reading
+	retiring     bool         // as in device.Reading
+	measured     clock.Time   // of the last reading in which nothing was guessed
+	complete     clock.Time   // of the last reading that was not incomplete
+	mayLack      power.Watts  // the most that the node can have lacked since the reading before
+	conduct      conduct
+	dips         dips
+	undone       undoneCut
 
 	fell   clock.Time // when the setting was first seen to have run out; 0 while it has not
 	lapsed change     // the last such setting, which goes on settling under a later write
@@ -67,7 +68,7 @@ func newMeter(now clock.Time, dev device.Device) meter {
 		firstCeiling: first, device: dev, sheet: sheet, period: sheet.Sample, gauge: estimate.NewGauge(sheet),
 		// What came before is unknown, and may not have settled.
 		settings: history{earlier: []change{{now, sheet.Max}}, latest: change{now, landed.At(now)}}, ceilings: history{latest: change{now, sheet.Max}},
-		began: now, awaited: now, measured: now, complete: now, conduct: conduct{obedient: clock.Never},
+		untoldSettle: max(datasheet.MaxSettle-sheet.Settle, 0), began: now, awaited: now, measured: now, complete: now, conduct: conduct{obedient: clock.Never},
 	}
 }
 
@@ -143,7 +144,7 @@ func (m *meter) weigh(now, at clock.Time, landed *device.Setting, short bool) {
 	switch {
 	case m.ungoverned: // It counts as overdrawn, but no sensor has shown it to ignore a limit.
 		m.conduct.judge(at, m.sheet.Sample, m.sheet.Max, 0, true)
-	case m.began < at.Add(-reach): // or the settings behind the reading are unknown
+	case m.began < at.Add(-reach-m.untoldSettle): // or the settings behind the reading are unknown
 		// A reading is a mean, so a cut that had settled by the middle of its window already shows in it.
 		mean := (m.mostDrawn(at, window+m.cached, now) + m.mostDrawn(at, window/2+m.cached, now) + 1) / 2
 		if known := m.sheet.LeastDrawn(m.draw - m.guessed); known > mean || m.mayClear() {

@@ -177,3 +177,20 @@ func TestATestWaitsForAPartThatHasLeftItsLimitForAMoment(t *testing.T) {
 		t.Error("it never steps down")
 	}
 }
+
+func TestAQuarantineEndsBesideADeadSensorOfAnotherPart(t *testing.T) {
+	b := newBench()
+	b.reading.Untested, b.reading.Covers, b.reading.Incomplete, b.reading.Guessed = true, 0b011, true, 50
+	b.drawFor(time.Second, 3100)
+	if b.drawFor(2*probation, 1200); !b.last().OnTrial {
+		t.Fatalf("it was not caught: %+v", b.last())
+	}
+	b.reading.Untested = false
+	b.testFor(time.Minute, func(setting power.Watts) {
+		b.obeyWith(0b011)(setting)
+		b.reading.Covers = 0b011
+	})
+	if b.last().OnTrial || !b.last().Partly {
+		t.Errorf("once the parts that were caught have passed: %+v", b.last())
+	}
+}

@@ -86,8 +86,10 @@ func TestAHigherFloorIsNotEnforcedUntilTheSensorsConfirmItsRoom(t *testing.T) {
 			s.demandNeverEnforced(revision)
 			obey()
 			s.wait(forgivingLimit)
-			s.until("the mended device has passed its test", func() bool { return !s.log.state.Node("n3").OnTrial })
-			s.until("it is enforced", func() bool { return s.log.state.Enforced(revision) })
+			const moreSteps = 2 // down to the floor and back, each of which may wait for a renewal
+			if !s.await(reuseLimit+moreSteps*(s.delays()+lease.NodeRenewal), func() bool { return s.log.state.Enforced(revision) }) {
+				t.Error("it is not enforced once the mended device can have passed its test")
+			}
 		})
 	}
 }

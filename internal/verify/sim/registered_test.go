@@ -14,7 +14,7 @@ func newUnderstatingScript(t *testing.T) *script {
 	device.Settle = datasheet.MaxSettle
 	s := newScriptOn(t, device, 3, 4000)
 	for _, n := range s.world.nodes[:4] {
-		n.hidesSettle, n.wasFaulty = true, true // a cut gets it caught, and if its job then idles only an operator can clear it
+		n.hidesSettle = true
 		s.restart(n.self())
 	}
 	s.wait(8 * time.Second)
