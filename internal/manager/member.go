@@ -73,7 +73,7 @@ func (n *member) receive(now clock.Time, from netip.AddrPort, r *wire.Report) {
 	n.sensorFailed, n.peaking = r.SensorFailed, r.Peaking && !r.Departing
 	n.departing, n.excused, n.within = r.Departing, r.Excused, r.Within
 	n.hearOfTrial(r)
-	n.payForStep(now, r)
+	n.followTest(now, r)
 	n.followDelivery(now, r)
 	n.followLapse(now, r)
 	n.hearEvidence(now, r)

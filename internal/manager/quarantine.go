@@ -15,9 +15,6 @@ import (
 // reserveWait is the time of a lowering. If a limit has room for a new quarantine's reserve, other nodes have made that by then.
 const reserveWait = 5 * time.Second
 
-// Under a ramp, one node in testTurns may step down at a time. A step is an eighth of the range, so their return is under 1% of all ranges.
-const testTurns = 16
-
 // triedRun is the run of a node's agent that last said that its device is in quarantine.
 type triedRun struct {
 	run      uint64 // 0 if only the roster has
@@ -75,7 +72,7 @@ func (e *enclave) returnsReserve() bool {
 // testing reports whether an operator's test holds the node down. The test waits for as long as the node could
 // not pass it, since the job would be slowed for nothing, or a job's minimum forbids its step to the floor.
 func (n *member) testing() bool {
-	return n.Testing && !n.passed && !n.quarantined() && n.answersTests && !n.sensorFailed && n.JobRange.Min <= n.Floor
+	return n.Testing && !n.passed && !n.quarantined() && n.answersTests && !n.sensorFailed && n.JobRange.Min <= n.Floor && n.steps.resumes == 0
 }
 
 // testHeadroom goes by the hardware's own range, as the agent does.
@@ -88,27 +85,5 @@ func (n *member) tellOfQuarantine(now clock.Time, g *wire.Grant) {
 	g.OnTrial, g.Cleared = n.tried.replaced, n.Cleared
 	g.Test = n.mayPass && (n.quarantined() && g.Headroom <= n.testHeadroom() || n.testing() && g.Headroom == n.testHeadroom())
 	g.Rests = g.Test && (n.isBudgeted() && !n.thrift.Budget.Affords(now, 1) || n.enclave.ramped() && !n.quarantined() && !n.hasTurn(now))
-	n.steps.tested = g.Test && g.Headroom > 0
-}
-
-// testSteps follows the steps that a node's agent makes by itself, within its grant.
-type testSteps struct {
-	tested bool // by its last grant
-	up     bool // its device was last above its floor
-}
-
-// payForStep counts a step down, and the one back, against the device's budget of writes.
-func (n *member) payForStep(now clock.Time, r *wire.Report) {
-	if n.steps.tested && n.steps.up && r.Landed == 0 && n.thrift.Budget.Begun() {
-		n.thrift.Budget.Pay(now)
-		n.thrift.Budget.Pay(now)
-	}
-	n.steps.up = r.Landed > 0
-}
-
-// hasTurn reports whether the node may step down under a ramp. A turn outlasts a step, and has at least one grant.
-func (n *member) hasTurn(now clock.Time) bool {
-	t := n.Timing
-	turn := clock.Time(max(t.Write+t.Settle+t.Window+2*t.Sample, 2*lease.NodeRenewal))
-	return (int(now/turn)+n.rosterPlace)%testTurns == 0
+	n.steps.tested, n.steps.rests = g.Test && g.Headroom > 0, g.Rests
 }

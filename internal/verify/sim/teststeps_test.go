@@ -54,3 +54,28 @@ func TestATestsStepsKeepToTheBudgetOfWrites(t *testing.T) {
 		t.Errorf("it was written %d times in %d minutes", writes, minutes)
 	}
 }
+
+func TestATestLetsAJobGoThatCannotDecideIt(t *testing.T) {
+	sheet, _ := datasheet.Named("bmc")
+	s := newScriptOn(t, sheet, 1, ample)
+	n := s.node(1)
+	s.save(state.Request{Kind: state.StartJob, Name: "dipping", Nodes: n.name})
+	s.save(state.Request{Kind: state.TestDevices, Nodes: n.name})
+	var held time.Duration
+	for range 2 * 180 {
+		s.setDemand(n, highest)
+		s.wait(300 * time.Millisecond)
+		s.setDemand(n, lowest-100)
+		if s.wait(200 * time.Millisecond); n.limit() < lowest+300 {
+			held += time.Second / 2
+		}
+	}
+	if held > 80*time.Second || !s.log.state.Node(n.name).Testing {
+		t.Errorf("the job was held for %v of 3 minutes, and the node is %+v", held, s.log.state.Node(n.name))
+	}
+	s.setDemand(n, highest)
+	s.save(state.Request{Kind: state.StartJob, Name: "steady", Nodes: n.name})
+	if s.wait(30 * time.Second); !s.log.state.Node(n.name).Passed {
+		t.Errorf("the next job has not decided the test: %s", s.potentials())
+	}
+}
