@@ -22,7 +22,7 @@ Ten fresh days of `metered-day` were played in the simulator, under 0.6.0 and un
 That meter is polled, gives true means and has no overhead, so none of the new terms applies to it. The days were not played on real processes.
 
 The cost falls on a meter that includes the nodes and is scraped. While jobs swing, its load is often `other_most`. After a step of the nodes it is blind for some seconds longer, so the test of two readers takes 65 to 90 s, where it took 36.
-Its readings also count as 1.5 s older. A rack's load was 4.09 kW in a test that wants under 4, so that test now reads its PDU over Modbus.
+Its readings also count as 1.5 s older. A rack's load was 4.09 kW in a test that wants under 4, until [its own swings](bugs/meters/rack-chases-its-own-swings.md) were dealt with.
 
 ## Choices
 

@@ -1,11 +1,7 @@
 package main
 
 import (
-	"encoding/binary"
 	"fmt"
-	"io"
-	"math"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -34,29 +30,6 @@ func serveMeter(t *testing.T, watts func() power.Watts) (url string) {
 	}))
 	t.Cleanup(server.Close)
 	return server.URL
-}
-
-// serveRegister answers as a Modbus meter would that takes a reading each second, a watt or so above what watts returns.
-func serveRegister(t *testing.T, watts func() power.Watts) (address string) {
-	listener := must(new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0"))
-	t.Cleanup(func() { _ = listener.Close() })
-	go func() {
-		var second int64
-		var reading float32
-		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
-			for request := make([]byte, 12); ; {
-				if _, err := io.ReadFull(conn, request); err != nil {
-					break
-				}
-				if now := time.Now().Unix(); now != second {
-					second, reading = now, float32(watts())+float32(now%10)/10
-				}
-				_, _ = conn.Write(binary.BigEndian.AppendUint32(append(request[:4:4], 0, 7, request[6], request[7], 4), math.Float32bits(reading)))
-			}
-			_ = conn.Close()
-		}
-	}()
-	return listener.Addr().String()
 }
 
 func TestTwoReadersHoldTheCapAtAMeterThatIncludesTheNodes(t *testing.T) {
@@ -117,9 +90,9 @@ func TestARackIsHeldToOneFeedThoughTheLeaderDiesWithTheOther(t *testing.T) {
 	var volts atomic.Int64
 	volts.Store(230)
 	feedA, feedB := serveMeter(t, func() power.Watts { return 230 }), serveMeter(t, func() power.Watts { return power.Watts(volts.Load()) })
-	pdu := serveRegister(t, func() power.Watts { return switches + sumOfSettings(s.fewDevices) })
+	pdu := serveMeter(t, func() power.Watts { return switches + sumOfSettings(s.fewDevices) })
 	must(0, os.WriteFile(filepath.Join(s.dir, "meters.yaml"), fmt.Appendf(nil, `circuits:
-  - {name: rack, includes_nodes: true, other_most: 6kW, other_rise: 500W, late: 0s, modbus: {address: %q, register: 0, type: float32, scale: 1W},
+  - {name: rack, includes_nodes: true, other_most: 6kW, other_rise: 500W, late: 0s, prometheus: {url: %q, query: pdu, scale: 1W},
      feeds: {alone: %v, lost_under: 180, a: {prometheus: {url: %q, query: volts}}, b: {prometheus: {url: %q, query: volts}}}}
 `, pdu, alone, feedA, feedB), 0o600))
 	s.run(0, words("meter", "check"), `rack, feed b +230.* ok`, "its draw within 6s")

@@ -20,8 +20,8 @@ const (
 	// easeAfter is for how long a circuit must need clearly less before its load is lowered.
 	easeAfter = 30 * time.Second
 
-	// firstReadings is for how long a line falls at once after its meter is first believed. A few readings bound it only loosely.
-	firstReadings = 20 * time.Second
+	// For firstReadings after its meter is first believed, a line falls as soon as its need is near its least. At looseAfter it falls in any case.
+	firstReadings, looseAfter = time.Minute, 16 * time.Second
 
 	// betterFor is for how long a reader must be in less doubt than the one that sends a table, to take that over.
 	betterFor = 3 * time.Second
@@ -52,6 +52,7 @@ type Circuit struct {
 	line     api.CircuitLoad
 	believed bool
 	trusted  clock.Time // since when
+	waited   bool       // looseAfter has passed since then
 }
 
 // NewCircuit takes nil for what the circuit lacks.
@@ -116,15 +117,45 @@ func (c *Circuit) review(now clock.Time) {
 		return
 	}
 	need := m.withOverhead(other, c.cluster.GrossW)
-	spare := float64(m.OtherRise)/4 + m.Error*m.bounds[len(m.bounds)-1].watts/2
+	spare := float64(m.OtherRise)/4 + m.wavering()
 	before, believed := line.LoadW, c.believed
 	if !believed {
-		c.believed, c.trusted, m.steadier = true, now, steadier{}
+		c.believed, c.trusted, c.waited, m.steadier = true, now, false, steadier{}
 	}
+	atOnce := c.fallsAtOnce(now, other < m.leastReserve()+spare)
 	line.LoadW = int64(m.steady(now, need, manner{spare, fallback, func(gain float64, after time.Duration) bool {
-		return gain > spare && (after >= easeAfter || now.Sub(c.trusted) < firstReadings)
+		return gain > spare && (after >= easeAfter || atOnce)
 	}}))
 	c.followOther(!believed || line.LoadW != before)
+}
+
+// fallsAtOnce picks the moments at which a new line need not wait for easeAfter. A few readings bound its need only loosely,
+// and each fall is a swing of the nodes, in which the next readings bound nothing. So only one fall goes by a loose bound.
+func (c *Circuit) fallsAtOnce(now clock.Time, tight bool) bool {
+	age, waited := now.Sub(c.trusted), c.waited
+	c.waited = age >= looseAfter
+	return tight && age < firstReadings || c.waited && !waited
+}
+
+// leastReserve returns about what the reserve comes to once readings have bounded the other loads as well as they can.
+func (m *Meter) leastReserve() float64 {
+	return min(m.likely(newest), m.likely(len(m.bounds))) + (m.Error+m.NodeError)*m.bounds[len(m.bounds)-1].watts + float64(m.OtherRise)
+}
+
+// wavering returns by how much noise may move a need. A meter's error may be mostly a fixed one, so this
+// goes by the smaller jumps between its readings. The larger ones may come from a swing.
+func (m *Meter) wavering() float64 {
+	const perSmallJump = 8 // a quarter of the jumps are under an eighth of the noise's whole width
+	most := m.Error * m.bounds[len(m.bounds)-1].watts / 2
+	if len(m.bounds) < provenFor {
+		return most
+	}
+	jumps := make([]float64, len(m.bounds)-1)
+	for i := range jumps {
+		jumps[i] = math.Abs(m.bounds[i+1].likely - m.bounds[i].likely)
+	}
+	slices.Sort(jumps)
+	return min(most, perSmallJump*jumps[len(jumps)/4])
 }
 
 // followOther sets the figure with no margin, which a limit's proof counts. It goes along with a change of the line.

@@ -1,6 +1,7 @@
 package meter_test
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -21,6 +22,8 @@ type hall struct {
 	readers []*tableReader
 	volts   map[string]float64 // of feed b, where that is not 230
 	other   float64            // what the switches draw
+	noise   float64            // of the meters
+	follows bool               // the first rack's nodes draw what its line leaves them
 	zero    map[string]bool    // the meters that read so
 
 	load                   api.LoadTerms
@@ -37,7 +40,7 @@ type tableReader struct {
 }
 
 func newHall(t *testing.T, racks, readers int) *hall {
-	h := &hall{t: t, now: clock.Time(time.Hour), other: 5000, random: rand.New(rand.NewPCG(1, 2)), volts: map[string]float64{}, zero: map[string]bool{}}
+	h := &hall{t: t, now: clock.Time(time.Hour), other: 5000, noise: 0.01, random: rand.New(rand.NewPCG(1, 2)), volts: map[string]float64{}, zero: map[string]bool{}}
 	second := api.CircuitSecond{AgeMS: 1500, UnmeasuredW: make([]int64, racks)}
 	for i := range racks {
 		h.draws.Names, h.draws.LimitW, second.MeasuredW = append(h.draws.Names, fmt.Sprintf("r%03d", i)), append(h.draws.LimitW, 100_000), append(second.MeasuredW, 80_000)
@@ -101,8 +104,17 @@ func (h *hall) serve(number int, r *tableReader) {
 	r.Saved(h.load.Revision)
 }
 
+func (h *hall) nodes(c *meter.Circuit) float64 {
+	if !h.follows {
+		return 80_000
+	}
+	draw := &h.draws.Seconds[0].MeasuredW[0]
+	*draw = 100_000 - cmp.Or(h.lines[c.Name].LoadW, 15_000)
+	return float64(*draw)
+}
+
 func (h *hall) poll(r *tableReader, c *meter.Circuit) {
-	watts, volts := (80_000+h.other)*(0.99+0.02*h.random.Float64()), 230.0
+	watts, volts := (h.nodes(c)+h.other)*(1-h.noise+2*h.noise*h.random.Float64()), 230.0
 	if h.zero[c.Name] {
 		watts = 0
 	}
@@ -166,6 +178,15 @@ func TestALineFallsSoonAfterItsNeed(t *testing.T) {
 	h.run(time.Minute)
 	if held, eased := silently(40*time.Second, 20*time.Second), silently(0, 20*time.Second); held != 15_000 || eased > 8500 {
 		t.Errorf("after a silence of the nodes the load is %d W, and then %d W", held, eased)
+	}
+}
+
+// The rack's nodes take all that its line leaves them, so each change of that is a swing.
+func TestAQuietRacksLineComesNearItsNeed(t *testing.T) {
+	h := newHall(t, 1, 1)
+	h.noise, h.follows = 0.0001, true
+	if h.run(150 * time.Second); h.lines["r000"].LoadW > 8000 { // the switches, the meter's error and two rises
+		t.Errorf("the line is %+v", h.lines["r000"])
 	}
 }
 

@@ -28,3 +28,4 @@
 - [A scrape was taken for a reading that had just ended](scrape-of-an-old-reading.md)
 - [A restarted reader believed a meter that had been caught](restart-forgets-a-caught-meter.md)
 - [A dead source whose last sample was dated ahead passed for live](dead-source-dated-ahead.md)
+- [A rack's load chased its own swings](rack-chases-its-own-swings.md)
