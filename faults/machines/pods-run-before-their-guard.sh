@@ -11,7 +11,7 @@ gpus demand=60
 CAP=5.4kW cluster 3 enforce --rest 200W; all_answer
 others_have_the_rest() { (($(limits r2 r3) > 4100)); }
 within 30 others_have_the_rest || unfit "the busy nodes do not get the idle one's watts"
-kill -9 "$PID_agentr1" "$PID_guardr1"; sleep 12
+kill -9 "$PID_agentr1" "$PID_guardr1"; sleep "${BOOT:-12}"
 boot() { # Another socket gives the machine a new ID.
 	bg guardr1 "$GUARD" enforce --sysfs "$T/r1/sys" --socket "$T/r1/booted" --originals "$T/r1/originals.json" "${FLAGS[@]}"
 	bg agentr1 "$WL" node --name r1 --listen "$NET.21:7401" --guard "$T/r1/booted"; }

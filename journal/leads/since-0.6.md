@@ -6,18 +6,13 @@ None of these has a script. They come from the authors of the fixes, and from in
 
 | Suspicion | Evidence |
 |---|---|
-| With "idle quarantines" forced on, mixed seed 100000000129 once passed a restored site's cap by 237 W | It no longer fails, and was not traced. The reserve's check leaves out sites, named limits and holds |
+| With "idle quarantines" forced on, mixed seed 100000000129 once passed a restored site's cap by 237 W | It no longer fails, and was not traced. The reserve's check leaves out sites and named limits |
 | Moves with no pause of half a second can hide a fall of the wants from a ramp | Read |
-| A device that was stuck above its range counts at that draw while it is overdrawn, but only at its highest setting in the quarantine that follows | Read |
-| A guard that only watches counts without its `Boost` after the switch to format 7, until its next announcement | Read |
 | A site that is still at format 6 tells a hall of room without waiting for the sensors | Read |
 | An election in a hall of 0.6.0 while the site lends what that hall pays for; a site's meter that is added or removed while a hall is cut off; credits that move on slow devices | Not tried |
 | Ramp seeds 2200000000429 and 2200000000605 rise by about 1 kW. 2000000010438 and 2000000012825 lose as much, and the first of those passed on 0.6.0 | 2 of 800, and 2 of 4,000 |
 | Seed 140825012003 passes a ramped limit by 18 W on `keep` nodes, and 100825094149 has late duplicates. Their checks may be wrong | On 0.6.0; both now draw other stories |
-| A test's steps may pass a ramp, or a low `writes_per_min` | Read |
-| Constant changes of rosters may hide a silent DaemonSet's node from `noteBoots` | Read |
-| A reader that restarts forgets that its meter was caught. A dead source's future-dated sample may pass `meter check` | Read |
-| `HallDrawn` drops `Unbounded`, and a node's highest setting is noted only at its first heartbeat | Read |
+| A node's highest setting may be noted only at its first heartbeat | Read, and not found again |
 
 ## Changes that wait, or are refused
 
@@ -39,11 +34,10 @@ None of these has a script. They come from the authors of the fixes, and from in
 
 | Suspicion | Evidence |
 |---|---|
-| A steady rack whose meter is scraped counts 3.5 to 4.1 kW for 2 kW of other loads. In one run of five, a rack's load takes 50 s to ease after its feed is back | Seen in tests |
+| In one run of five, a rack's load took 50 s to ease after its feed was back | Seen in tests |
 | With syncs of 0.7 s, restarting both managers at once can cost leases. Raising the floors of `bmc` nodes under a ramp costs 10 to 30 kW | Seen, on 0.6.0 too |
 | Racks' meters with `sample: 5s` counted 6.4 kW after a leader's death, where 0.6.0 counted 3.5 | One run |
 | 92 of 800 seeds from 140000005000 miss `reuse`. Seed 480000001130 misses it by 393 W with no quarantine, and 460000000398 with a node on trial | Not traced |
-| With `auth: basic`, two calls can be under way at a shared BMC's first refusal, so it may see three wrong passwords in a minute | Read |
 
 ## What no seed covers
 

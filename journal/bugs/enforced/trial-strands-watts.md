@@ -38,4 +38,4 @@ A cap with no room for that range is not called enforced meanwhile (seeds 1420, 
 | 5061 | n4 is caught, and a cap is set with no room for its range. It is mended, and its job idles. "Revision 29 is not enforced" was the right answer | It is cleared, and the cap is enforced |
 | 300000000009 | A hall's device is caught, and the site's cap is set to the sum of the bases, which are the floors. The mended device has no watt for its test | The same, on the tree that drew this story. The old excuse covered only idle jobs, and no site |
 
-**Test.** Script `trial-strands-watts`.
+**Test.** Script `trial-strands-watts`. Its seeds pass, since that operator clears what nothing can test. `removed-busy-machine-stays-on-trial` shows the wait with no operator.

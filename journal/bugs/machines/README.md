@@ -143,3 +143,5 @@
 - [Watching ended a quarantine](watching-ends-a-quarantine.md)
 - [A watching second machine counted as a floor](watching-spare-counts-as-a-floor.md)
 - [Writes that were answered with 202 floored all nodes](writes-answered-202-floor-all-nodes.md)
+- [A BMC's refusal could put its password into the log](bmc-quotes-its-password.md)
+- [A restarted agent quarantined a sound device that settles slowly](restart-quarantines-a-slow-settler.md)

@@ -10,6 +10,8 @@
 
 A taint was no option: a kubelet restarts the pods that are bound to its node, whatever the scheduler would do.
 
-**Cost.** A silent node of this kind takes its whole range from the others, beside the setting that its hold keeps. So does one whose pod is replaced slowly. The fix assumes that no machine boots and starts a job within 10 s.
+**Cost.** A silent node of this kind takes its whole range from the others, beside the setting that its hold keeps. So does one whose pod is replaced slowly.
+
+**Still open.** A machine that boots and starts a job within 10 s passes the cap until the others are cut (`pods-run-at-once-after-a-quick-boot`). A reboot gives no notice and a cut takes time, so only room that is kept at all times could prevent that, and the cap could then lend nothing of such a node's range.
 
 **Tests.** `TestRoomIsMadeForAnUngatedNodeThatMayBeBooting`; script `pods-run-before-their-guard`.
