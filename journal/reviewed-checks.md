@@ -12,7 +12,7 @@ Each review read the changed tests, checkers and promises of one area against 7d
 | `four-roots-outlast-a-power-cut` keeps its caches | Weaker: with no caches the roots now wait for `confirm` | A recorded cost. `takeover-undoes-a-confirmed-reboot` plays that case on three roots |
 | `rolled-back-founders-overwrite-nothing` says `confirm` before its last look | As strict: the settings must still never pass the saved cap, which must be back in the end | Proposed by a model that had written neither the script nor the rule that such roots wait |
 | `TestEveryEventIsPlayedAndRecorded` has five roots | Slightly weaker: that an old disk catches up is now judged only on a punctual host | [Three could rightly fail](bugs/lab/test-loses-two-disks-of-three.md) |
-| A node that hides its `settle` is marked as faulty in `registered_test.go` | As strict on the cap, where both mutations are caught. Weaker on `reuse`: one test now needs an operator's clearing | Open |
+| A node that hides its `settle` is marked as faulty in `registered_test.go` | As strict on the cap, where both mutations are caught. Weaker on `reuse`: one test now needs an operator's clearing | Mended: it hid [a bug](bugs/machines/restart-quarantines-a-slow-settler.md) |
 | With `HOW=load`, `later-limit-loses-its-room-for-holds` judges the load's change | Weaker there, and stricter on refusals | `load-passes-an-enforced-later-limit` keeps the old check, and fails |
 | `rehearsal-takes-a-cut-off-agent` and `-hall` give `--rehearse` once `restore` asks for it | An easier case. They prove that the operator is asked. One who answers `--live` for a practice still gets the old cap leased | The first now checks that the rehearsal runs |
 | The promises no longer assume that a removed root's data is deleted | Stronger than the product: three scripts broke it | Those are fixed. What is left is a known issue |
@@ -23,13 +23,13 @@ Each review read the changed tests, checkers and promises of one area against 7d
 | A restored site's ledger is excused all of a hall's `Held`; a hall that joins again is excused its former loan; a regrouping has a move's time | Slightly weaker, and bounded | Accepted |
 | `check_site_loads.go` gives no deadline to a hall whose meter reads every second, and adds up settings only | New, but blind to those | Open |
 | A test of a device waits while a job's minimum is above the floor | A weaker promise, which the step down needs | A recorded cost |
-| No test of an agent passes a quarantine with a dead sensor, and `checkReserves` skips seeds with holds | Less is covered | Open |
+| No test of an agent passes a quarantine with a dead sensor, and `checkReserves` skips seeds with holds | Less is covered | Both are covered again |
 | The only test of the guard's `Slack` went with the field | That hid `new-guard-passes-idle-parts-to-an-old-agent` | See that script |
 | `TestWhichValuesCountAsNew` allows a sixteenth of a rise more | Slightly weaker | Accepted |
-| `TestARackIsHeldToOneFeedThoughTheLeaderDiesWithTheOther` reads its PDU over Modbus, and no longer from Prometheus | Its workload was changed after it failed. A scraped meter's margin is now larger, and gave 4.09 kW where it wants under 4. CI no longer scrapes a circuit's meter | Open. `scraped-rack-counts-twice-its-load` passes narrowly, but its mock gives means where the old one gave instants. One of the test's waits was then split in two, since it took up to 54 s of 60 |
+| `TestARackIsHeldToOneFeedThoughTheLeaderDiesWithTheOther` reads its PDU over Modbus, and no longer from Prometheus | Its workload was changed after it failed. A scraped meter's margin is now larger, and gave 4.09 kW where it wants under 4. CI no longer scrapes a circuit's meter | It scrapes again, since [the cause](bugs/meters/rack-chases-its-own-swings.md) is mended. One of its waits stays split in two, as a swing holds the load up for 30 s |
 | The meters' manual asks for a restart of the readers after a small repair | Weaker than "all returns to normal once the meter is well" | A known issue |
 | About 50 scripts stop a manager with SIGTERM, which is now a handover if another is up | They no longer play a death | Mended: the eight scripts in which another manager is up and a death is meant now use `crash`, and are right |
-| `TestAHigherFloorIsNotEnforcedUntilTheSensorsConfirmItsRoom` waits apart for the longer test of the device. `TestAMaximumThatEqualsTheFloorWaitsForTheSensor` needs `node clear` | The first has a looser deadline. The second no longer has the maximum enforced by itself once the device is mended. Both still assert that nothing is enforced early | Open: bound the first by the test's length |
+| `TestAHigherFloorIsNotEnforcedUntilTheSensorsConfirmItsRoom` waits apart for the longer test of the device. `TestAMaximumThatEqualsTheFloorWaitsForTheSensor` needs `node clear` | The first has a looser deadline. The second no longer has the maximum enforced by itself once the device is mended. Both still assert that nothing is enforced early | The first has its old deadline again, plus the time of the test's two new steps |
 | With shares, the bills' seeds accept a bill that is all gap. Their excuse for a restore covers whole bills, and shared time may be billed at 0 J | Weaker | Partly mended: with no restore, gaps must again be under 2%, and jobs in the backup are not excused. The rest is open |
 | No test of package `billing` runs format 6, and `TestARunThatKeepsChanging` changes every 10 s, and no longer 2 | Less is covered | Mended. None runs format 5 |
 | After a connector's outage, the next job on a node can have a gap, where a sharer used to pay | Weaker for that job | A recorded cost |
