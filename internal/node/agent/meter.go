@@ -144,10 +144,11 @@ func (m *meter) weigh(now, at clock.Time, landed *device.Setting, short bool) {
 	switch {
 	case m.ungoverned: // It counts as overdrawn, but no sensor has shown it to ignore a limit.
 		m.conduct.judge(at, m.sheet.Sample, m.sheet.Max, 0, true)
-	case m.began < at.Add(-reach-m.untoldSettle): // or the settings behind the reading are unknown
+	case m.began < at.Add(-reach): // or the settings behind the reading are unknown
 		// A reading is a mean, so a cut that had settled by the middle of its window already shows in it.
 		mean := (m.mostDrawn(at, window+m.cached, now) + m.mostDrawn(at, window/2+m.cached, now) + 1) / 2
-		if known := m.sheet.LeastDrawn(m.draw - m.guessed); known > mean || m.mayClear() {
+		known, mayBeSettling := m.sheet.LeastDrawn(m.draw-m.guessed), at.Add(-reach-m.untoldSettle) <= m.began
+		if known > mean && !mayBeSettling || known <= mean && m.mayClear() {
 			m.conduct.judge(at, m.sheet.Sample, known, mean, m.possible())
 			m.conduct.suspect(m.covers, m.sensed())
 		}
