@@ -26,6 +26,7 @@ type thrifty struct {
 	thrift  thrift.Node
 	lacks   power.Watts // the raise that it waits for
 	lands   clock.Time  // its last write
+	urgent  clock.Time  // since when the raise that it waits for has been; 0 if it is not
 	lowered bool        // its next cut is for a lowering, and so leaves no debt
 	surplus clock.Time  // since when others have waited for watts that it has above its share; 0 if they do not
 }
@@ -140,9 +141,13 @@ func (e *enclave) moveBudgeted(now clock.Time) {
 }
 
 func (n *member) weighRaise(now clock.Time) {
-	if n.lacks = 0; n.sharing && n.isWorthRaise(now, n.share()) {
+	since := cmp.Or(n.urgent, now)
+	if n.lacks, n.urgent = 0, 0; n.sharing && n.isWorthRaise(now, n.share()) {
 		n.lacks = n.share() - n.lease.Offer()
 		needs, urgent := max(n.share()-n.lease.Held(), 0), n.thrift.IsUrgent()
+		if urgent {
+			n.urgent = since
+		}
 		for _, l := range n.limits {
 			l.lacks += needs
 			if !urgent {
@@ -172,21 +177,35 @@ func (n *member) cutIfWorth(now clock.Time) {
 	n.cutTo(now, n.lease.Offer()-cut)
 }
 
-// raiseBudgeted gives room to the nodes that lack most, until they lack as little as the others.
+// raiseBudgeted hands out the room that there is.
 func (e *enclave) raiseBudgeted(now clock.Time) {
-	if !e.raisesAreRipe(now) || e.awaitsRamp() || e.returnsReserve() {
-		return
+	if e.raisesAreRipe(now) && !e.awaitsRamp() && !e.returnsReserve() {
+		e.raiseEvenly(now, true)
+		e.raiseEvenly(now, false)
 	}
+}
+
+// goesFirst reports whether room is saved up for the node's raise. Others would otherwise take each piece that is too small for its last write.
+func (n *member) goesFirst(now clock.Time) bool {
+	return n.urgent != 0 && n.lacks > 0 && (n.Priority == power.High || now.Sub(n.urgent) > n.patience(n.lacks)+time.Second)
+}
+
+// raiseEvenly serves the nodes that go first, or the others. It gives room to those that lack most, until they lack as little as the rest.
+func (e *enclave) raiseEvenly(now clock.Time, first bool) {
 	for _, l := range e.limits {
-		l.leaves = l.evenLack()
+		l.leaves = l.evenLack(now, first)
 	}
 	for _, n := range e.whole().budgeted {
+		if n.goesFirst(now) != first {
+			continue
+		}
 		var left power.Watts
 		for _, l := range n.limits {
 			left = max(left, l.leaves)
 		}
-		own := min(n.lacks, n.lease.Held()-n.lease.Offer()) // what a cut of its own has yet to free takes no room
-		piece := min(max(n.lacks-left, own), n.thrift.Stage()-n.Floor-n.lease.Offer())
+		lacks := n.stagedTarget() - n.lease.Offer()
+		own := min(lacks, n.lease.Held()-n.lease.Offer()) // what a cut of its own has yet to free takes no room
+		piece := max(lacks-left, own)
 		if target := n.lease.Offer() + piece; piece > 0 && !n.thrift.IsCrumb(now, n.Floor+target) && !n.isWriting(now) && n.isWorthRaise(now, target) {
 			n.rise(now, target)
 			n.lacks = 0
@@ -218,12 +237,17 @@ func (n *member) hasRoom() bool {
 	return n.lacks > 0 && (n.lease.OwesCut() || !slices.ContainsFunc(n.limits, (*limit).isFull))
 }
 
-// evenLack returns what each of the limit's budgeted nodes would still lack, once they had shared its room.
-func (l *limit) evenLack() power.Watts {
+// evenLack returns what each of the nodes that go first, or of the others, would still lack once they had shared the limit's room.
+func (l *limit) evenLack(now clock.Time, first bool) power.Watts {
 	return power.Watts(sort.Search(int(l.lacks), func(left int) bool {
 		var needed power.Watts
 		for _, n := range l.budgeted {
-			needed += max(n.target()-power.Watts(left)-n.lease.Held(), 0)
+			switch lacks := n.stagedTarget() - n.lease.Held(); {
+			case n.goesFirst(now) == first:
+				needed += max(lacks-power.Watts(left), 0)
+			case !first:
+				needed += max(lacks, 0)
+			}
 		}
 		return needed <= l.room()
 	}))
@@ -241,6 +265,9 @@ func (n *member) isWorthRaise(now clock.Time, target power.Watts) bool {
 	}
 	return n.thrift.WorthRaise(now, n.Floor+target)
 }
+
+// stagedTarget leaves out what is only kept ready for the node.
+func (n *member) stagedTarget() power.Watts { return min(n.target(), n.thrift.Stage()-n.Floor) }
 
 // target returns the headroom that the node is headed for.
 func (n *member) target() power.Watts {

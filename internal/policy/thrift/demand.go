@@ -15,13 +15,15 @@ const (
 	knownRise, knownDrop, knownFade, wholly = 0.25, 0.14, 0.008, 0.87
 	// A job of which only some nodes outgrow a known need most likely does so by little, so its guess is knownDoubt shorter.
 	knownDoubt = 0.7
-	// In a beat, high goes so far up to a guess, or down to a reading.
+	// In a beat, high goes so far up to a guess, or down to a reading. It falls as quickly as it rises if the job is clearly free, so that one cut will do.
 	highRise, highFall = 0.95, 0.6
-	// A job that draws so much less than it did when it was hungry is in a dip, which says nothing of high.
-	dipDepth = 0.13
+	// A job that draws so much less than it did when it was hungry is in a dip, which says nothing of high. No dip is longer than longestDip beats.
+	dipDepth, longestDip = 0.07, 12
 
 	// A rise or a fall is lasting after so many beats. Less chases phases that are over before the watts land, and more is too late for `reuse`.
 	lastingRise, lastingFall = 5, 6
+	// A job whose need varies by over varies will most likely fall again, so it gets risenShort less than a rise calls for. `reuse` allows a job that.
+	varies, risenShort = 0.05, 0.15
 	// So many samples are remembered. Each counts fade less than the next, and what was expected of the job counts as beforeBeats.
 	remembered, fade, beforeBeats = 48, 0.05, 2.5
 	// These are the bands of quantiles that a job often reaches, and seldom passes.
@@ -40,26 +42,26 @@ type demand struct {
 	before   float32  // what was expected of it before those
 	high     float32  // its need while it is hungry: a guess, until it has had enough
 	known    float32  // how far that is no guess, from 0 to 1
-	hungryAt float32  // its draw when it last was hungry; 0 if it never was
+	hungryAt float32  // its draw when it last was hungry; 0 if that is over longestDip ago
+	sated    int      // the beats since
 }
 
-// note takes in a beat. A guess goes boldness of the way to the top of the range.
-func (d *demand) note(v *view, margin, boldness float32) {
+// note takes in a beat. A guess is up to a step above the job's bound.
+func (d *demand) note(v *view, margin, step float32) {
 	s := sample{v.draw + margin, ramp(v.held, toward(unknownFrom, knownFrom, d.known), toward(unknownWidth, knownWidth, d.known))}
 	all := ramp(v.held, wholly, 1-wholly)
-	step := (1 - v.bound) * boldness * (1 - knownDoubt*d.known*(1-all))
+	step *= 1 - knownDoubt*d.known*(1-all)
 	guess, dips := max(s.level, toward(s.level, v.bound+step, s.hunger)), v.draw < d.hungryAt-dipDepth
 	switch {
 	case v.straggles(): // the others may only be waiting for that node
-		s.hunger, d.high, d.hungryAt = 1, max(d.high, s.level, (v.bound+step)*(1-d.known)), v.lowest
+		s.hunger, d.high = 1, max(d.high, s.level, (v.bound+step)*(1-d.known))
 	case guess > d.high:
 		d.high = toward(d.high, guess, highRise)
 	case !dips:
-		d.high = toward(d.high, guess, highFall*(1-ramp(s.hunger, 0, toward(0.3, 1, d.known))))
+		fall := toward(highFall, highRise, ramp(v.bound-v.draw, clearly*3/4, clearly)*is(v.held < unknownFrom))
+		d.high = toward(d.high, guess, fall*(1-ramp(s.hunger, 0, toward(0.3, 1, d.known))))
 	}
-	if s.hunger > 0.5 && !v.straggles() {
-		d.hungryAt = v.draw
-	}
+	d.noteHunger(v, s.hunger > 0.5)
 	d.known = toward(d.known, 0, knownFade+knownDrop*all)
 	if s.hunger == 0 && !dips {
 		d.known = toward(d.known, 1, knownRise*(1-v.hunger()))
@@ -67,7 +69,19 @@ func (d *demand) note(v *view, margin, boldness float32) {
 	d.add(s)
 }
 
-// show takes in a beat in which the job's scouts have shown its need.
+// noteHunger keeps what it takes to know a dip.
+func (d *demand) noteHunger(v *view, hungry bool) {
+	switch d.sated++; {
+	case hungry && v.straggles():
+		d.hungryAt, d.sated = v.lowest, 0
+	case hungry:
+		d.hungryAt, d.sated = v.draw, 0
+	case d.sated > longestDip:
+		d.hungryAt = 0
+	}
+}
+
+// show takes in a beat in which the job's stages have shown its need.
 func (d *demand) show(need float32) {
 	d.high, d.known = need, 1
 	d.add(sample{level: need})
@@ -88,6 +102,7 @@ func (d *demand) aim(equal, has float32) float32 {
 	risen, _ := d.lately(lastingRise, d.before)
 	_, fallen := d.lately(lastingFall, min(d.before, has))
 	often, seldom := d.quantiles()
+	risen -= risenShort * ramp(seldom-often, varies, 2*varies)
 	return min(max(clamp(equal, often, seldom), risen), fallen)
 }
 

@@ -24,6 +24,7 @@ type Enclave struct {
 	turnover float32 // the share of its nodes whose jobs have lately ended in a lap
 	idle     float32 // the share of its nodes that are
 	shortage float32 // how often raises have lately found no watts
+	likeness likeness
 }
 
 // Machine is what the root says of the whole.

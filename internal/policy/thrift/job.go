@@ -18,10 +18,14 @@ const mostExtra = 0.3
 const (
 	// A new job is expected to need prior. Until it has been read, it wants inherits of what its nodes' last jobs needed.
 	prior, inherits = 0.8, 0.9
+	// On nodes that have had none, and have less than bare, it wants blindWant. Any job needs more than they have, so the cuts need not wait for a reading.
+	bare, blindWant = 0.12, 0.5
 	// A job needs leastMargin more than it draws, and marginScatters times its scatter, up to mostScattered.
 	leastMargin, marginScatters, mostScattered = 0.014, 2.5, 0.008
-	// A guess goes so far to the top of the range. A job of largeJob of the machine or more goes less far, and poorDoubt less if those that pay have nothing.
-	smallGuess, largeGuess, largeJob, poorDoubt = 0.95, 0.7, 0.16, 0.8
+	// A guess goes so far to the top of the range. For a job of largeJob of the machine or more, it goes poorDoubt less far if those that pay have nothing.
+	boldness, largeJob, poorDoubt = 0.65, 0.16, 0.8
+	// A job of under smallJob is guessed to need smallGuess at least. What it may then lack is less than `reuse` allows a job.
+	smallJob, smallGuess = 0.08, 0.86
 	// A job counts its own tier as this poor while that is being filled, since all below have nothing then. In a beat, poverty goes povertyGain of the way.
 	ownPoverty, povertyGain = 0.6, 0.5
 	// A job whose need varies aims so far above what those that pay get.
@@ -44,11 +48,13 @@ type job struct {
 	inherited bool    // it began under another manager
 	beats     int     // since it began here
 	size      float32 // its part of the machine's nodes
+	level     water.Level
 
 	whole estimate.Part // with the parts in other enclaves
 	heard clock.Time
 
 	idles     bool // it is one node, which has no work
+	shown     bool // its need counts in the enclave's likeness
 	demand    demand
 	stage     stage
 	had       float32 // what its nodes had when it began, as far as their last jobs needed that
@@ -74,6 +80,9 @@ func (j *job) begin() {
 	j.idles, j.had, j.aim, j.demand = false, had, had, demand{before: had, high: had}
 	if j.key != 0 {
 		j.aim, j.demand = max(has, inherits*needed), demand{before: prior, high: prior}
+		if !j.inherited && has < bare && needed == 0 {
+			j.aim = blindWant
+		}
 	}
 	j.want = j.aim
 }
@@ -86,7 +95,7 @@ func (j *job) isBlind() bool {
 // think renews the wants of the job's nodes.
 func (j *job) think(now clock.Time, e *Enclave) {
 	v, unread := j.look(now), len(j.demand.samples) == 0
-	j.size, j.beats = v.nodes/float32(max(e.machine.Nodes, e.nodes)), j.beats+1
+	j.size, j.level, j.beats = v.nodes/float32(max(e.machine.Nodes, e.nodes)), e.machine.Level, j.beats+1
 	switch {
 	case j.inherited && unread && (!v.seen || j.key == 0 && v.bound < j.members[0].part(j.members[0].Setting)/2): // its nodes' settings have become known only since
 		j.begin()
@@ -98,7 +107,7 @@ func (j *job) think(now clock.Time, e *Enclave) {
 	j.terms.age()
 	keeps := is(j.priority == power.Low) * min(keepPerTurnover*e.turnover+lowStock/max(j.size, 0.2)*is(j.beats < youngBeats), mostKept)
 	for _, n := range j.members {
-		want, peak := clamp(j.want+n.lead(j.want), n.lowestWant(), 1), j.demand.high*is(!j.idles)
+		want, peak := clamp(min(j.want, n.mostWanted())+n.lead(j.want), n.lowestWant(), 1), j.demand.high*is(!j.idles)
 		n.Want, n.Peak = n.watts(want), n.watts(clamp(peak+n.lead(peak), want, 1))
 		n.Extra, n.Keeps = clamp(n.lead(j.want)/max(j.want, 0.3), -mostExtra, mostExtra), keeps
 	}
@@ -124,27 +133,41 @@ func (j *job) follow(now clock.Time, v *view, e *Enclave) {
 		j.idles, *d = false, demand{before: prior, high: prior}
 	}
 	j.poverty = toward(j.poverty, povertyAt(e.machine.Level, j.priority), povertyGain)
-	margin := leastMargin + min(marginScatters*j.scatter, mostScattered)
-	if j.followStage(now, v, e); j.stage.trusted > 0 {
-		d.show(j.stage.shown + margin)
-	} else {
-		if !v.straggles() {
-			j.followTilts(v)
-		}
-		d.note(v, margin, toward(smallGuess, largeGuess*(1-poorDoubt*j.poverty), ramp(j.size, 0, largeJob)))
-	}
+	j.learn(now, v, e)
 	j.apart = toward(j.apart, clamp(v.aim-j.aim, -mostApart, mostApart), agreement)
 	j.aim = d.aim(1-j.poverty+aboveEqual, min(v.bound, j.had))
 	if j.inherited && j.key != 0 && len(d.samples) < lastingFall { // its first readings may be of a dip
 		j.aim = max(j.aim, j.had)
 	}
 	j.want = j.aim + j.apart
+	j.planStage(v, e)
 	_, needed := d.lately(lastingFall, 0)
 	for _, n := range j.members {
 		n.needed, n.brief = needed*is(j.key != 0), !j.inherited && j.beats <= lastingFall
 	}
 	if j.key == 0 && v.draw == 0 && needed < 2*leastWant { // and has ended
 		j.idles, j.inherited, *d = true, true, demand{}
+	}
+}
+
+// learn adds the beat to the job's demand.
+func (j *job) learn(now clock.Time, v *view, e *Enclave) {
+	d, margin := &j.demand, leastMargin+min(marginScatters*j.scatter, mostScattered)
+	if len(d.samples) == 0 && j.key != 0 && e.likeness.explains(v) {
+		*d = demand{before: v.draw + margin, high: v.draw + margin, known: 1}
+	}
+	if j.followStage(now, v); j.stage.trusted > 0 {
+		d.show(j.stage.shown + margin)
+	} else {
+		if !v.straggles() {
+			j.followTilts(v)
+		}
+		step := (1 - v.bound) * boldness * (1 - poorDoubt*j.poverty*ramp(j.size, 0, largeJob))
+		d.note(v, margin, max(step, smallGuess*is(j.size < smallJob)-v.bound))
+	}
+	if !j.shown && j.key != 0 && d.known > shownFrom {
+		j.shown = true
+		e.likeness.add(v.draw)
 	}
 }
 

@@ -6,71 +6,152 @@ import (
 	"wattlease/internal/protocol/water"
 )
 
-// A job whose nodes are all pinned may need a little more, or much more. A raise that is too large takes longer to undo than `reuse`
-// allows, and one that is too small leaves no time for another. So the others are cut for the whole guess, but only a few scouts get it.
-// The rest rise by a step that would be no great loss. Watts that have settled move in one write, so the scouts' answer comes in time for both sides.
+// A hungry job may need a little more, or much more. A raise that is too large takes longer to undo than `reuse` allows, and one that
+// is too small leaves no time for another. So a large job first rises by a step that would be no great loss. The cuts for the rest of
+// its guess begin later, so that they have settled just when the step has been read. Watts that have settled move in one write, either way.
+//
+// If only some of its nodes are held, the step is enough for it, or else it is a parallel job and its draw follows.
+// If all are, a few scouts get the whole guess at once, and the others rise to what those draw in a second step.
+// In a parallel job scouts wait for the others, so their draw rises again with that step, and the job gets its whole guess.
 
 const (
 	scoutEvery = 8
-	// A step is so much of the ranges of all the machine's nodes, which is a little less than `reuse` allows.
-	stageStep = 0.04
+	// A step is so much of the watts of all the machine's nodes. With the scouts and a margin, that is about what `reuse` allows.
+	stageStep = 0.03
 	// A smaller part of the machine is raised at once, since too high a guess for it costs the others little.
 	stagedJob = 0.25
-	// Only a job with so many of its nodes held gets scouts. In any other, nodes wait for each other, and scouts would wait most.
-	solid = 0.9
-	// Nor does one in an enclave with more turnover than this, where the level changes before a stage could pay.
+	// A job with so many of its nodes held is solid. One with fewer than someHeld is too near to having enough for a step to tell.
+	solid, someHeld = 0.9, 0.1
+	// Under a lower bound, even nodes that wait are pinned, and most jobs need far more than a step.
+	lowestStaged = 0.25
+	// There are no stages in an enclave with more turnover than this, where the level changes before one could pay.
 	calm = 0.1
-	// There is time for stages only if they begin with a job's first readings. They end after stageUntil beats in any case.
-	stageWithin, stageUntil = 4, 18
-	// The scouts' answer stands for so many beats, in which the others are raised.
+	// There is time for stages if they begin with a job's first readings, or while a need that it has outgrown is still this well known.
+	stageWithin, stillKnown = 4, 0.2
+	// After its stages, a job has no others until its need is this well known.
+	knownAgain = 0.8
+	// The level shows who pays after levelBeats. The cuts for the whole guess begin after reserveBeats, and a step ends after stepBeats in any case.
+	levelBeats, reserveBeats, stepBeats = 2, 6, 16
+	// So much is kept ready beyond the second step.
+	secondReserve = 0.15
+	// A step has been read once so many of the nodes have readings under it, and followed if the job draws so much of it.
+	mostRead, followedPart = 0.8, 0.55
+	// A job swings if it draws so much less than before its step. Scouts have found more if they draw scoutsLead more than the others.
+	swing, scoutsLead = 0.03, 0.025
+	// The answer stands for so many beats, until the readings of the job's other parts have caught up.
 	trustBeats = 3
 )
 
 // stage is a job's part in that.
 type stage struct {
 	most    float32 // that the nodes may have that are no scouts; 0 for no limit
-	proven  float32 // no raise up to this needs scouts
-	shown   float32 // the scouts' answer
-	trusted float32 // for how many more beats that stands in for the job's readings
+	beats   int     // since that was set
+	from    view    // the job before its first step
+	scouted float32 // what its scouts drew after that; 0 until then
+
+	done    bool
+	shown   float32 // the job's need, if its steps have shown one
+	trusted int     // for how many more beats that stands in for its readings
 }
 
-// followStage begins a stage, or ends it once the scouts have answered.
-func (j *job) followStage(now clock.Time, v *view, e *Enclave) {
+func (s *stage) hasScouts() bool { return s.from.held > solid }
+
+// release lets the job have its whole guess.
+func (s *stage) release() { *s = stage{done: true} }
+
+// answer ends the stages with a need.
+func (s *stage) answer(need float32) { *s = stage{done: true, shown: need, trusted: trustBeats} }
+
+// planStage begins with a first step, if the job's new want calls for one.
+func (j *job) planStage(v *view, e *Enclave) {
 	s, d := &j.stage, &j.demand
-	s.proven, s.trusted = max(s.proven, v.draw), max(s.trusted-1, 0)
-	if s.most == 0 {
-		most := max(v.bound+stageStep/j.size, s.proven)
-		lends := j.priority != power.Low && e.machine.Level < water.TierPeak // others would use what it does not
-		if lends && j.size > stagedJob && v.held > solid && d.high > most+clearly/2 && len(j.members) > 1 && len(d.samples) < stageWithin && e.turnover < calm {
-			s.most = most
-		}
+	s.done = s.done && d.known < knownAgain
+	inTime := len(d.samples) <= stageWithin || d.known >= stillKnown && v.held > solid
+	matters := j.size >= stagedJob && j.priority != power.Low && j.isServed()
+	tells := len(j.members) > 1 && e.turnover <= calm && !v.straggles() && v.held >= someHeld && (v.held <= solid || v.bound >= lowestStaged)
+	most := v.bound + max(stageStep*(v.bound-j.members[0].part(0))/j.size, clearly)
+	if s.most == 0 && !s.done && inTime && matters && tells && j.want > most {
+		*s = stage{most: most, from: *v}
+	}
+}
+
+// isServed reports whether the jobs of its priority get all that they want.
+func (j *job) isServed() bool { return int(j.level) > int(water.TierOf(j.priority)) }
+
+// followStage goes on, once the last step has been read.
+func (j *job) followStage(now clock.Time, v *view) {
+	s := &j.stage
+	if s.beats, s.trusted = s.beats+1, max(s.trusted-1, 0); s.most == 0 {
 		return
 	}
-	var count, draw, held float32
-	for _, n := range j.members {
-		if r := &n.reading; n.scouts && n.isSeen(now) && r.bound > s.most+clearly/2 {
-			count, draw, held = count+1, draw+r.draw-n.lead(r.draw), held+r.held(j.scatter)
-		}
+	// Unless a lower priority pays, the level bounds the raise, or nobody wants its watts.
+	harmless := s.scouted == 0 && s.beats >= levelBeats && s.beats < reserveBeats && (!j.isServed() || j.level >= water.TierPeak)
+	if harmless || v.draw < s.from.draw-swing || s.beats > stepBeats || j.want < s.most-clearly {
+		s.release()
+	} else if rest, scouts, read := j.readStep(now); read {
+		s.judge(&rest, &scouts)
 	}
+}
+
+// judge takes the readings under a step.
+func (s *stage) judge(rest, scouts *view) {
+	hungry := rest.held >= knownFrom
+	followed := rest.draw-s.from.draw >= followedPart*(rest.bound-s.from.bound)
 	switch {
-	case count == 0:
-		if v.held < solid && v.bound < s.most-stageStep/j.size/2 { // its demand swings, and so would the answer
-			*s = stage{proven: max(s.proven, d.high)}
-		} else if j.want < s.most || j.beats > stageUntil {
-			s.most = 0
-		}
-	case held > count/2 || draw/count < d.hungryAt-dipDepth:
-		*s = stage{proven: max(s.proven, d.high)}
+	case !s.hasScouts() && (hungry || followed), scouts.held > 0.5, s.scouted > 0 && scouts.draw >= s.scouted+clearly/2:
+		s.release()
+	case s.scouted > 0:
+		s.answer(max(scouts.draw, rest.draw))
+	case s.hasScouts() && (hungry || scouts.draw > rest.draw+scoutsLead):
+		s.most, s.scouted, s.beats = max(scouts.draw+clearly/2, s.most+clearly), scouts.draw, 0
 	default:
-		draw /= count
-		*s = stage{proven: max(s.proven, draw), shown: draw, trusted: trustBeats}
+		s.answer(rest.draw)
 	}
+}
+
+// readStep returns the means of the readings under the present step, and whether there are enough.
+func (j *job) readStep(now clock.Time) (rest, scouts view, read bool) {
+	for _, n := range j.members {
+		r, v, goal := &n.reading, &rest, j.stage.most
+		if !n.isStaged() { // a scout that is pinned under a piece of its raise says nothing yet
+			v, goal = &scouts, r.draw+clearly
+		}
+		if n.isSeen(now) && r.bound > min(n.part(n.Share), goal)-clearly/2 && r.bound > j.stage.from.bound+clearly/2 {
+			v.nodes, v.draw, v.bound, v.held = v.nodes+1, v.draw+r.draw-n.lead(r.draw), v.bound+r.bound, v.held+r.held(j.scatter)
+		}
+	}
+	for _, v := range []*view{&rest, &scouts} {
+		each := 1 / max(v.nodes, 1)
+		v.draw, v.bound, v.held = each*v.draw, each*v.bound, each*v.held
+	}
+	return rest, scouts, rest.nodes+scouts.nodes >= mostRead*float32(len(j.members)) && (scouts.nodes > 0 || !j.stage.hasScouts())
+}
+
+// isStaged reports whether the node rises in steps.
+func (n *Node) isStaged() bool {
+	s := &n.job.stage
+	return s.most > 0 && (!n.scouts || !s.hasScouts())
+}
+
+// mostWanted keeps the other jobs from being cut for more than a step, until it is time.
+func (n *Node) mostWanted() float32 {
+	switch s := &n.job.stage; {
+	case s.scouted > 0:
+		return s.most + secondReserve
+	case n.isStaged() && s.beats < reserveBeats:
+		return s.most
+	}
+	return 1
 }
 
 // Stage returns the most that the node may be raised to for now. The rest of its Share is kept ready.
 func (n *Node) Stage() power.Watts {
-	if most := n.job.stage.most; most > 0 && !n.scouts && n.part(n.Share) > most+clearly/2 {
+	switch most := n.job.stage.most; {
+	case !n.isStaged() || n.job.level >= water.TierPeak || n.part(n.Share) <= most+clearly/2:
+		return n.span.Max
+	case n.part(n.Setting) > most-clearly/2: // the last crumb of a step is worth no write
+		return n.Setting
+	default:
 		return n.watts(most)
 	}
-	return n.span.Max
 }

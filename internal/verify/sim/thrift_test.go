@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -242,7 +243,8 @@ func TestBudgetedNodesGetTheirWattsInTime(t *testing.T) {
 		"waits-hide-a-small-job": {"nodes: 256, cap: 640kW, managers: 2", `{id: before, nodes: "n[0061-0064]", end: 20s, power: 3000, priority: low},
 			{id: light, nodes: "n[0065-0072]", end: 20s, power: 1700}, {id: fill, nodes: "n[0001-0060,0073-0256]", power: 3000},
 			{id: solver, nodes: "n[0061-0072]", start: 21s, priority: high, power: 3050, spread: 0.05, noise: 0.04, sync: 250ms, wait: 1500}`},
-		"a lasting fall": {"nodes: 64, cap: 140kW, managers: 1", `{id: falls, nodes: "n[0001-0024]", power: [[0s, 3kW], [30s, 1.5kW]]}, {id: rest, nodes: "n[0025-0064]", power: 3.1kW}`},
+		"partly-pinned-job-gets-too-much": {"nodes: 64, cap: 128kW, managers: 1", low + `, {id: noisy, nodes: "n[0001-0048]", power: 1940, noise: 0.08, spread: 0.03}`},
+		"a lasting fall":                  {"nodes: 64, cap: 140kW, managers: 1", `{id: falls, nodes: "n[0001-0024]", power: [[0s, 3kW], [30s, 1.5kW]]}, {id: rest, nodes: "n[0025-0064]", power: 3.1kW}`},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -275,5 +277,48 @@ jobs:
 		if rows := record.Settings.Rows[node-1]; rows[len(rows)-1].Cap < 1500 {
 			t.Fatalf("node %d ends at %d W", node, rows[len(rows)-1].Cap)
 		}
+	}
+}
+
+func judgeDay(t *testing.T, text string, seed uint64) *audit.Report {
+	t.Helper()
+	record, _, err := Play(parse(t, text), seed, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	report, err := audit.Judge(record)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return report
+}
+
+// Its nodes are alike, so all are pinned. Scouts wait for the others, and so draw less than the job needs.
+func TestALargeParallelJobIsNotHeldToItsScoutsDraw(t *testing.T) {
+	for name, c := range map[string]struct {
+		cap, start string
+		mostLost   float64
+	}{"on idle nodes": {"102.4kW", "20s", 25}, "on an even split": {"128kW", "0s", 18}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			report := judgeDay(t, fmt.Sprintf(`
+duration: 80s
+machine: {nodes: 64, cap: %s, enclave_size: 64, roots: 3, managers: 1, nodes_per_process: 8, device: redfish}
+jobs: [{id: a, nodes: "n[0001-0032]", power: 2700, start: %s, priority: high, sync: 200ms, wait: 1600}, {id: b, nodes: "n[0033-0064]", power: 2800}]`, c.cap, c.start), 1)
+			if !report.OK || report.Scores.WorkLostPct > c.mostLost {
+				t.Errorf("%.1f%% of the work is lost: %v", report.Scores.WorkLostPct, report.Err())
+			}
+		})
+	}
+}
+
+func TestAHighJobInAFullHallGetsItsRaise(t *testing.T) {
+	t.Parallel()
+	text, err := os.ReadFile("../../../faults/sharing/redfish-high-start-in-a-full-hall.yaml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	if report := judgeDay(t, string(text), 5); !report.OK {
+		t.Error(report.Err())
 	}
 }
