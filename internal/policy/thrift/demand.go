@@ -44,6 +44,7 @@ type demand struct {
 	known    float32  // how far that is no guess, from 0 to 1
 	hungryAt float32  // its draw when it last was hungry; 0 if that is over longestDip ago
 	sated    int      // the beats since
+	drift    drift
 }
 
 // note takes in a beat. A guess is up to a step above the job's bound.
@@ -51,6 +52,10 @@ func (d *demand) note(v *view, margin, step float32) {
 	s := sample{v.draw + margin, ramp(v.held, toward(unknownFrom, knownFrom, d.known), toward(unknownWidth, knownWidth, d.known))}
 	all := ramp(v.held, wholly, 1-wholly)
 	step *= 1 - knownDoubt*d.known*(1-all)
+	if d.drift.creeps(v, d.known) {
+		step = min(step, creepStep)
+	}
+	s.level += d.drift.ahead(v) * is(s.hunger < 0.5)
 	guess, dips := max(s.level, toward(s.level, v.bound+step, s.hunger)), v.draw < d.hungryAt-dipDepth
 	switch {
 	case v.straggles(): // the others may only be waiting for that node

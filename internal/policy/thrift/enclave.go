@@ -24,6 +24,7 @@ type Enclave struct {
 	turnover float32 // the share of its nodes whose jobs have lately ended in a lap
 	idle     float32 // the share of its nodes that are
 	shortage float32 // how often raises have lately found no watts
+	crowd    float32 // the share of its nodes that are in tiny new jobs
 	likeness likeness
 }
 
@@ -110,6 +111,7 @@ func (e *Enclave) Update(now clock.Time, m Machine) (renewed bool, due clock.Tim
 	}
 	const early = 50 * time.Millisecond // the two clocks' difference is not steady
 	e.next = now.Add(early + beat - time.Duration(uint64(now.Add(m.Ahead+early))%uint64(beat)))
+	e.findCrowd()
 	var idle float32
 	for _, j := range e.jobs {
 		j.think(now, e)

@@ -56,6 +56,7 @@ type job struct {
 	idles     bool // it is one node, which has no work
 	shown     bool // its need counts in the enclave's likeness
 	demand    demand
+	clipping  clipping
 	stage     stage
 	had       float32 // what its nodes had when it began, as far as their last jobs needed that
 	scatter   float32 // how far its nodes' draws differ by chance
@@ -107,7 +108,7 @@ func (j *job) think(now clock.Time, e *Enclave) {
 	j.terms.age()
 	keeps := is(j.priority == power.Low) * min(keepPerTurnover*e.turnover+lowStock/max(j.size, 0.2)*is(j.beats < youngBeats), mostKept)
 	for _, n := range j.members {
-		want, peak := clamp(min(j.want, n.mostWanted())+n.lead(j.want), n.lowestWant(), 1), j.demand.high*is(!j.idles)
+		want, peak := clamp(min(j.want, n.mostWanted())+n.lead(j.want), n.lowestCut(now), 1), j.demand.high*is(!j.idles)
 		n.Want, n.Peak = n.watts(want), n.watts(clamp(peak+n.lead(peak), want, 1))
 		n.Extra, n.Keeps = clamp(n.lead(j.want)/max(j.want, 0.3), -mostExtra, mostExtra), keeps
 	}
@@ -156,7 +157,14 @@ func (j *job) learn(now clock.Time, v *view, e *Enclave) {
 	if len(d.samples) == 0 && j.key != 0 && e.likeness.explains(v) {
 		*d = demand{before: v.draw + margin, high: v.draw + margin, known: 1}
 	}
+	if len(d.samples) == 0 && d.known == 0 && j.size >= stagedJob && !j.inherited {
+		j.clipping.suspect(v)
+	}
+	if j.clipping.note(v); j.clipping.clipped && j.stage.trusted == 0 {
+		v.held, d.known = max(v.held, clippedHeld), 0
+	}
 	if j.followStage(now, v); j.stage.trusted > 0 {
+		j.clipping.clipped = false
 		d.show(j.stage.shown + margin)
 	} else {
 		if !v.straggles() {

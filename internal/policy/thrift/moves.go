@@ -25,6 +25,9 @@ const (
 const (
 	// A job's raise or cut must be worth so much, and as much more as is dear if it takes the last write in hand. Nothing is added from rich writes on.
 	raiseCost, raiseDear, cutCost, cutDear, rich = 0.028, 0.1, 0.035, 0.25, 5.5
+	// A gap of so much of the ranges of all the machine's nodes is worth a job's last write, since a few of those would break `reuse`.
+	// It must have lasted for owedBeats, unless the job is low. Any other keeps its writes, since the level mostly comes back.
+	owedGap, owedBeats = 0.015, 6
 	// One node's move must be worth so many times as much.
 	alone = 3
 	// The part of a move that brings a node towards the others of its job counts evening times more. Their unevenness counts as a gap of unevenWorth times that.
@@ -40,8 +43,8 @@ const (
 	lastCut, lastIdleCut = 0.06, 0.4
 	// A cut that leaves no write for another takes this much more of a node that is short anyway, for raises that are asked for a moment later.
 	lastSlack = 0.01
-	// A node is cut only if it could be raised again this soon.
-	refill = 12 * time.Second
+	// A node is cut only if it could be raised again this soon, or if it has so much too much.
+	refill, glut = 12 * time.Second, 0.15
 )
 
 // terms say which moves of a job's nodes are worth a write. A parallel job gains nothing from watts that only some
@@ -50,17 +53,20 @@ type terms struct {
 	setting    float32 // its nodes' mean
 	gap        float32 // how far their shares are above that, counting less while that is new
 	lasted     float32 // a running mean of gap
+	beats      float32 // for which that has been worth a raise with plenty of writes
 	uneven     float32 // how far their gaps differ
 	raise, cut float32 // what a move must be worth
 }
 
 // age is called on each beat.
-func (t *terms) age() { t.lasted = toward(t.lasted, t.gap, lastedGain) }
+func (t *terms) age() {
+	t.lasted, t.beats = toward(t.lasted, t.gap, lastedGain), (t.beats+1)*is(t.gap > raiseCost)
+}
 
 // Weigh must follow each change of the nodes' Settings or Shares, before their moves are judged.
 func (e *Enclave) Weigh(now clock.Time) {
 	for _, j := range e.jobs {
-		t, each, credit := terms{lasted: j.terms.lasted}, 1/float32(len(j.members)), float32(0)
+		t, each, credit := terms{lasted: j.terms.lasted, beats: j.terms.beats}, 1/float32(len(j.members)), float32(0)
 		for _, n := range j.members {
 			t.setting, t.gap, credit = t.setting+each*n.part(n.Setting), t.gap+each*n.gap(), credit+each*n.Budget.wealth(now)
 		}
@@ -69,7 +75,9 @@ func (e *Enclave) Weigh(now clock.Time) {
 		}
 		t.gap = toward(t.gap, clamp(t.lasted, min(t.gap, 0), max(t.gap, 0)), freshDoubt)
 		dear := dearth(max(credit, 1), rich)
-		t.raise = raiseCost + raiseDear*dear
+		if t.raise = raiseCost + raiseDear*dear; t.beats >= owedBeats || j.priority == power.Low {
+			t.raise = min(t.raise, max(owedGap/j.size, raiseCost))
+		}
 		// A lasting shortage makes cuts free, so that priorities hold.
 		t.cut = cutCost*(1-ramp(e.shortage, 0.2, 0.7)) + cutDear*dear*(1-ramp(e.shortage, 0.4, 0.6))
 		j.terms = t
@@ -87,7 +95,7 @@ func (n *Node) WorthRaise(now clock.Time, to power.Watts) bool {
 		return false
 	case !n.hasMargin(from) && n.hasMargin(n.part(to)):
 		return true
-	case n.Setting >= max(n.Peak, n.Want) && credit < plenty: // or an idle machine would spend its writes on spare watts
+	case n.Setting >= max(n.Peak, n.Want) && (credit < plenty || n.taken == 0): // or an idle machine, or one that has yet to be read, would spend its writes on spare watts
 		return false
 	}
 	wanted := n.part(min(max(n.Want, n.Setting), to)) - from
@@ -110,7 +118,7 @@ func (n *Node) IsCrumb(now clock.Time, to power.Watts) bool {
 // The wait lets the largest cuts go first, and the others only if watts are still short.
 func (n *Node) Cut(now clock.Time) (watts power.Watts, wait time.Duration) {
 	t, size := &n.job.terms, n.part(n.Setting)-n.part(n.Share)
-	if n.Share >= n.Setting || n.Budget.wealth(now) < 1 || !n.Budget.Affords(now.Add(refill), 2) {
+	if n.Share >= n.Setting || n.Budget.wealth(now) < 1 || size < glut && !n.Budget.Affords(now.Add(refill), 2) {
 		return 0, 0
 	}
 	worth := (size + evening*clamp(n.ahead(), 0, size)) / alone

@@ -104,6 +104,14 @@ func (n *Node) lowestWant() float32 {
 	return leastWant
 }
 
+// lowestCut leaves leastWant to a node that is short of writes. A new manager would not know its idle reading, and would spend one to raise it again.
+func (n *Node) lowestCut(now clock.Time) float32 {
+	if n.part(n.Setting) > leastWant*3/4 && !n.Budget.Affords(now, plenty-0.5) {
+		return leastWant
+	}
+	return n.lowestWant()
+}
+
 // hasMargin reports whether the node could show under some setting that it has work.
 func (n *Node) hasMargin(setting float32) bool { return setting >= n.lowestWant()*3/4 }
 

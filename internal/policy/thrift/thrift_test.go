@@ -239,3 +239,40 @@ func TestANodeAtItsShareIsNoStraggler(t *testing.T) {
 		t.Errorf("it wants %v", want)
 	}
 }
+
+func TestAJobWhoseDrawFollowsACutIsClipped(t *testing.T) {
+	for slope, want := range map[float32]bool{0: false, 0.8: true} {
+		var c clipping
+		for _, bound := range []float32{0.7, 0.6} {
+			for range 5 {
+				c.note(&view{bound: bound, draw: 0.55 - slope*(0.7-bound), lowest: 1})
+			}
+		}
+		if c.clipped != want {
+			t.Errorf("with a slope of %v, clipped is %v", slope, c.clipped)
+		}
+	}
+}
+
+func TestAJobThatClimbsWantsWhatItWillSoonDraw(t *testing.T) {
+	r := newRig(6, 3100)
+	for watts := power.Watts(1600); watts <= 1800; watts += 20 {
+		r.run(time.Second, watts)
+	}
+	if peak := r.nodes[0].Peak; peak < 1950 {
+		t.Errorf("at 1800 W, its peak is %v", peak)
+	}
+}
+
+func TestOnlyHungerThatComesSlowlyIsACreep(t *testing.T) {
+	for want, helds := range map[bool][]float32{true: {0, 0.3, 0.5, 0.7, 0.8, 1, 1}, false: {0, 0.5, 1, 1}} {
+		var d drift
+		var creeps bool
+		for _, held := range helds {
+			creeps = d.creeps(&view{bound: 0.4, held: held}, 1)
+		}
+		if creeps != want || d.creeps(&view{bound: 0.4 + creepStep, held: 1}, 1) {
+			t.Errorf("%v: creeps is %v, and must end with a step", helds, creeps)
+		}
+	}
+}

@@ -244,6 +244,7 @@ func TestBudgetedNodesGetTheirWattsInTime(t *testing.T) {
 			{id: light, nodes: "n[0065-0072]", end: 20s, power: 1700}, {id: fill, nodes: "n[0001-0060,0073-0256]", power: 3000},
 			{id: solver, nodes: "n[0061-0072]", start: 21s, priority: high, power: 3050, spread: 0.05, noise: 0.04, sync: 250ms, wait: 1500}`},
 		"partly-pinned-job-gets-too-much": {"nodes: 64, cap: 128kW, managers: 1", low + `, {id: noisy, nodes: "n[0001-0048]", power: 1940, noise: 0.08, spread: 0.03}`},
+		"a very noisy job":                {"nodes: 64, cap: 116kW, managers: 1", `{id: noisy, nodes: "n[0001-0032]", power: 1904, noise: 0.1, spread: 0.03}, {id: low, nodes: "n[0033-0064]", power: 3.1kW, priority: low}`},
 		"a lasting fall":                  {"nodes: 64, cap: 140kW, managers: 1", `{id: falls, nodes: "n[0001-0024]", power: [[0s, 3kW], [30s, 1.5kW]]}, {id: rest, nodes: "n[0025-0064]", power: 3.1kW}`},
 	} {
 		t.Run(name, func(t *testing.T) {
