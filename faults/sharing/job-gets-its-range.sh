@@ -5,11 +5,11 @@
 CAP=150kW; roots; bg manager "$WL" manager --id 1 --listen "$NET.10:0"
 bg agent "$WL" node --name "$NODES" --listen "$NET.20:0" --demand 2.5kW --device inband
 wl job start urgent 'n[01-48]' --priority high; sleep 8
-has() { wl device show --json | python3 -c 'import json, sys
-mean = sum(d["setting_w"] for d in json.load(sys.stdin)[48:]) / 16
-print(f"{mean:.0f} W a node, for {sys.argv[1]} W"); sys.exit(abs(mean / int(sys.argv[1]) - 1) > 0.03)' "$1"; }
+# has WATTS [LOOKS]: the high job is probed for 0.4 s of every 4, so what the low one gets is the mean of looks over one such cycle.
+has() { for _ in $(seq "${2:-1}"); do wl device show --json | jq '[.[48:][].setting_w] | add / 16'; [ -z "${2:-}" ] || sleep 0.18; done |
+	awk -v for_watts="$1" '{ sum += $1 } END { off = sum / NR / for_watts - 1; printf "%.0f W a node, for %d W\n", sum / NR, for_watts; exit off * off > 0.03 * 0.03 }'; }
 said=$(wl job check 'n[49-64]' --want 2.5kW --priority low --json | python3 -c 'import json, sys; print(json.load(sys.stdin)["now"]["gets_w"])')
-wl job start bench 'n[49-64]' --priority low; sleep 5; has "$said" || exit 1
+wl job start bench 'n[49-64]' --priority low; sleep 5; has "$said" 20 || exit 1
 try job set bench --min 2.4kW --no-wait; sleep 0.8; has 2400 || exit 1
 old=$(leader); stop "root$old"; stop manager; bg manager "$WL" manager --id 2 --listen "$NET.11:0"; sleep 10; has 2400 || exit 1
 try job set bench --min none --max 1.4kW --no-wait; sleep 0.8; has 1400
