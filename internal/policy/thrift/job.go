@@ -68,7 +68,7 @@ type job struct {
 
 // begin starts from what the job's nodes have.
 func (j *job) begin() {
-	var has, had, needed float32
+	var has, had, needed, bound float32
 	each := 1 / float32(len(j.members))
 	for _, n := range j.members {
 		setting := clamp(n.part(n.Setting), leastWant, 1)
@@ -76,12 +76,12 @@ func (j *job) begin() {
 		if n.brief { // the next is most likely alike, and over before a cut could wait for its readings
 			setting = used
 		}
-		has, had, needed = has+each*setting, had+each*used, needed+each*n.needed
+		has, had, needed, bound = has+each*setting, had+each*used, needed+each*n.needed, bound+each*n.bounded
 	}
 	j.idles, j.had, j.aim, j.demand = false, had, had, demand{before: had, high: had}
 	if j.key != 0 {
 		j.aim, j.demand = max(has, inherits*needed), demand{before: prior, high: prior}
-		if !j.inherited && has < bare && needed == 0 {
+		if !j.inherited && max(has, bound) < bare && needed == 0 { // nodes whose cuts have yet to settle can take those back
 			j.aim = blindWant
 		}
 	}

@@ -323,3 +323,22 @@ func TestAHighJobInAFullHallGetsItsRaise(t *testing.T) {
 		t.Error(report.Err())
 	}
 }
+
+// Some of the first jobs start just after their idle nodes were cut.
+func TestAStreamOfShortLightJobsGivesUpItsUnusedWatts(t *testing.T) {
+	t.Parallel()
+	text := `
+duration: 60s
+machine: {nodes: 64, cap: 110kW, enclave_size: 64, roots: 3, managers: 1, nodes_per_process: 8, device: redfish}
+jobs:
+- {id: low, nodes: "n[0049-0064]", power: 3.1kW, priority: low}
+`
+	for group := range 6 {
+		for start := 900 * group; start < 55000; start += 5500 {
+			text += fmt.Sprintf("- {id: j%d-%d, nodes: 'n[%04d-%04d]', start: %dms, end: %dms, power: 1565, noise: 0.01}\n", group, start, 8*group+1, 8*group+8, start, start+5000)
+		}
+	}
+	if report := judgeDay(t, text, 2); !report.OK {
+		t.Error(report.Err())
+	}
+}
