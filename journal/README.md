@@ -68,6 +68,7 @@ day; [docs/performance.md](../docs/performance.md) has the current ones.
 | | [planning-writes](planning-writes.md) | Can a trained planner spend those writes better? |
 | | [planning-writes-again](planning-writes-again.md) | Where does that planner lose its work? |
 | | [plain-rules-for-writes](plain-rules-for-writes.md) | Why did it lose to an equal split, and can plain rules do better? |
+| | [steps-for-writes](steps-for-writes.md) | Can those rules be made no worse than 0.6.0's planner? |
 | | [slow-climbs](slow-climbs.md) | Why did jobs on slow devices rise too late? |
 | | [trained-policy](trained-policy.md) | Should one trained policy replace the estimator? |
 | | [trained-policy-losses](trained-policy-losses.md) | Where does the trained policy still lose, and what mends that? |

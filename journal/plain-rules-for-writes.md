@@ -1,7 +1,7 @@
 # Why did a BMC lose to an equal split, and can plain rules do better?
 
 The work was lost where a parallel job started on nodes with unequal settings. It ran at the pace of the lowest for 10 to 20 s, and the [trained planner](planning-writes-again.md) took the others' waits for a low demand.
-Plain rules have replaced both networks and their trainer. They lose less on machines with a scheduler and on workloads that neither was made for, and **more on the public shapes.** All figures are simulated, one run a file.
+Plain rules have replaced both networks and their trainer. They lose less on machines with a scheduler and on workloads that neither was made for, and **more on the public shapes.** All figures are simulated, one run a file, and are of the first rules. [Later ones](steps-for-writes.md) mend what the tester found.
 
 ## The result
 

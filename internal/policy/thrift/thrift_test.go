@@ -276,3 +276,26 @@ func TestOnlyHungerThatComesSlowlyIsACreep(t *testing.T) {
 		}
 	}
 }
+
+func TestASlightSurplusIsWorthNoCut(t *testing.T) {
+	r := newRig(6, 2500)
+	r.run(5*time.Minute, 2400)
+	for i := range r.nodes {
+		r.nodes[i].Setting, r.nodes[i].Share = 2420, 2410
+	}
+	if r.cuts(&r.nodes[0]) {
+		t.Error("10 W are cut")
+	}
+}
+
+func TestAForcedCutTakesMoreAsTheBudgetEmpties(t *testing.T) {
+	r := newRig(6, 2500)
+	r.run(5*time.Minute, 2400)
+	n := &r.nodes[0]
+	n.Budget = ResumeBudget(6, r.now, wire.Writes{Unspent: 50 * time.Second, Age: time.Minute})
+	rich := n.LeastForced(r.now)
+	n.Budget = InheritedBudget(6, r.now)
+	if poor := n.LeastForced(r.now); rich <= 0 || poor < 2*rich {
+		t.Errorf("it takes %v with five writes in hand, and %v with one", rich, poor)
+	}
+}

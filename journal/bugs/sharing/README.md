@@ -70,6 +70,10 @@
 - [A takeover or a short cut cost nodes in spanning circuits their watts](stuck-watts-and-parts-wants.md)
 - [A lone job on slow nodes lost its watts each time that it got them](tightness-flickers.md)
 - [On `redfish`, one guess at a pinned job was too high or too low](redfish-one-guess.md)
+- [On `redfish`, a large parallel job was held to what its scouts drew](redfish-scouts-wait.md)
+- [On `redfish`, a small high job in a full hall got no raise for 30 s](redfish-high-start-waits.md)
+- [On `redfish`, a partly pinned job got too much for too long](redfish-partly-pinned.md)
+- [On `redfish`, a stream of short jobs gave up its unused watts late](redfish-short-jobs.md)
 - [On `redfish`, waits at barriers hid a small job's hunger](redfish-waits-hide-a-job.md)
 - [On `redfish`, a small job's raise came in pieces over 33 s](redfish-raise-in-pieces.md)
 - [On `redfish`, a node could not take back its own cut](redfish-own-cut-not-taken-back.md)

@@ -9,4 +9,4 @@ Of 15 variants in the model, 5 broke `reuse` before and none after.
 
 **Test.** `TestBudgetedNodesGetTheirWattsInTime`, and the scripts `redfish-breaks-reuse` and `redfish-one-guess-for-a-pinned-job`.
 
-**What is left.** The scouts of a parallel job whose nodes are all alike wait for the others, and so show too little. Only a job's first guess has time for stages. A large job whose demand jumps later, or whose nodes are only partly pinned, still gets one guess. See [plain-rules-for-writes](../../plain-rules-for-writes.md).
+**Since then,** the steps have changed, for [parallel](redfish-scouts-wait.md) and [partly pinned](redfish-partly-pinned.md) jobs.
