@@ -2,6 +2,7 @@ package state
 
 import (
 	"hash/crc32"
+	"slices"
 
 	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/wire"
@@ -14,6 +15,8 @@ import (
 const (
 	// maxSiteRoots bounds a ticket's addresses.
 	maxSiteRoots = 16
+
+	maxOutgrown = 8
 
 	// rankSlack is how many milliseconds a joining is dated back. A recovery just after it must outrank it, and counts whole seconds.
 	rankSlack = 2000
@@ -47,10 +50,12 @@ func (s *State) withOneKey(t *Ticket) *Ticket {
 	own, spare := *t, *t
 	own.Spare, spare.Spare = SpareKey{}, SpareKey{}
 	spare.Serial, spare.Key, spare.Digest = t.Spare.Serial, t.Spare.Key, t.Spare.Digest
-	for _, tie := range []*Tie{s.Tie, s.FormerTie} {
-		if s.isFor(tie, t) && (tie.Serial != t.Serial || tie.Key != t.Key && tie.Holder != t.firstHolder()) {
-			return &spare
-		}
+	tie := s.Tie
+	if !s.isFor(tie, t) {
+		tie = s.FormerTie
+	}
+	if s.isFor(tie, t) && (tie.Serial != t.Serial || tie.Key != t.Key && tie.Holder != t.firstHolder()) {
+		return &spare
 	}
 	return &own
 }
@@ -64,7 +69,7 @@ func (s *State) planJoin(r *Request) (func(), *Refusal) {
 	switch {
 	case t == nil || t.Serial == 0 || len(t.Roots) == 0 || len(t.Roots) > maxSiteRoots:
 		return nil, refuse(Invalid, "that is not a ticket; `wattlease hall ticket` at the site writes one")
-	case s.isEnded(t):
+	case old.hasOutgrown(r.Ticket, t):
 		return nil, refuse(Conflict, "this cluster has had a later ticket for hall %s, which ends this one; print a new one at the site with `wattlease hall ticket`", t.Hall)
 	case s.HasParted():
 	case old != nil && old.Leaving:
@@ -75,13 +80,13 @@ func (s *State) planJoin(r *Request) (func(), *Refusal) {
 		return nil, refuse(Conflict, "this cluster is hall %s of a site already, and the ticket does not show that it is from that site; "+
 			"print a new one there with `wattlease hall ticket`, or run `wattlease site leave` first", old.Hall)
 	}
-	return func() { s.joinSite(t, r.At) }, checkName("a hall", t.Hall)
+	return func() { s.joinSite(t, r.Ticket.Digest, r.At) }, checkName("a hall", t.Hall)
 }
 
-// isEnded reports whether a ticket is for a place that the cluster has, or had, under a later key.
-func (s *State) isEnded(t *Ticket) bool {
-	later := func(tie *Tie) bool { return tie != nil && tie.Hall == t.Hall && tie.Serial > t.Serial }
-	return s.Format() >= Format7 && (later(s.Tie) && (s.isFor(s.Tie, t) || s.Bound() && !s.Tie.Leaving) || later(s.FormerTie) && s.isFor(s.FormerTie, t))
+// hasOutgrown reports whether a tie, which may be nil, has replaced a ticket's key by a later one than it would now choose. That only spares an
+// operator a joining that the site would turn away. A lower serial alone shows nothing: the site may have been restored, or be another.
+func (t *Tie) hasOutgrown(given, chosen *Ticket) bool {
+	return t != nil && !t.Leaving && t.Serial > chosen.Serial && slices.Contains(t.Outgrown, given.Digest)
 }
 
 // renewsTie reports whether a ticket is for the place that the cluster has.
@@ -101,8 +106,8 @@ func (s *State) isFor(t *Tie, ticket *Ticket) bool {
 	return t.Key == ticket.Key || t.Holder == ticket.UsedBy || t.Digest != 0 && t.Digest == ticket.Digest
 }
 
-// joinSite takes the request's time, in Unix milliseconds.
-func (s *State) joinSite(t *Ticket, at int64) {
+// joinSite takes the Digest of the ticket as it was given, and the request's time in Unix milliseconds.
+func (s *State) joinSite(t *Ticket, given uint32, at int64) {
 	if s.HasParted() {
 		s.endTie()
 	}
@@ -113,7 +118,10 @@ func (s *State) joinSite(t *Ticket, at int64) {
 			tie.Declared, tie.Unanswered = s.Revision, true
 		}
 	} else if s.isFor(s.FormerTie, t) { // a secret may have changed since it left
-		tie.Holder, s.FormerTie = s.FormerTie.Holder, s.FormerTie.former()
+		tie.Holder, s.FormerTie = s.FormerTie.Holder, s.formerOf(s.FormerTie)
+	}
+	if given != t.Digest && !slices.Contains(tie.Outgrown, given) { // it has taken the spare
+		tie.Outgrown = append(slices.Clip(tie.Outgrown[max(len(tie.Outgrown)+1-maxOutgrown, 0):]), given)
 	}
 	tie.Ticket, tie.Listed, s.Tie = *t, wire.RootsVersion{}, &tie
 	if rank := uint64(max(at-rankSlack, 0)) * (revisionsPerSecond / 1000); rank > s.Revision+s.RankLead && s.Format() >= Format5 {

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"strings"
 	"testing"
 
 	"wattlease/internal/protocol/wire"
@@ -85,24 +86,45 @@ func TestARepeatedJoiningOrLeavingReplacesNothing(t *testing.T) {
 	l.is("the first leaving is enforced", l.Enforced(leave))
 }
 
+// ticketOf returns a ticket of a site with some secret, as a hall with another wraps it. A spare of 0 is none.
+func ticketOf(site, hall byte, usedBy uint32, serial, spare byte) Request {
+	r := joinWith(0, usedBy)
+	r.Ticket.Serial, r.Ticket.Key, r.Ticket.Digest = uint64(serial), [32]byte{site, hall, serial}, uint32(site)<<8|uint32(serial)
+	if spare != 0 {
+		r.Ticket.Spare = SpareKey{uint64(spare), [32]byte{site, hall, spare}, uint32(site)<<8 | uint32(spare)}
+	}
+	return r
+}
+
 func TestAHallWithNewKeysTakesItsTicketsSpareAndNoEarlierKey(t *testing.T) {
 	l := newMember(t)
-	holder := l.Tie.Holder
-	withSpare := func(key byte, serial uint64) Request {
-		r := joinWith(key, holder)
-		r.Ticket.Spare = SpareKey{Serial: serial, Key: [32]byte{byte(serial)}}
-		return r
-	}
-	l.ask(withSpare(1, 20), "")
+	holder, same := l.Tie.Holder, joinWith(1, l.Tie.Holder)
+	same.Ticket.Spare = SpareKey{Serial: 20}
+	l.ask(same, "")
 	l.is("with its old secret it keeps its key", l.Tie.Serial == 2 && l.Tie.Spare == SpareKey{})
 	for range 2 {
-		l.ask(withSpare(2, 30), "")
-		l.is("with a new one it takes the spare", l.Tie.Serial == 30 && l.Tie.Key[0] == 30 && l.Tie.Holder == holder && l.Tie.Settled)
+		l.ask(ticketOf(1, 2, holder, 2, 30), "")
+		l.is("with a new one it takes the spare", l.Tie.Serial == 30 && l.Tie.Key[2] == 30 && l.Tie.Holder == holder && l.Tie.Settled)
 	}
-	l.ask(withSpare(2, 20), Conflict)
-	l.ask(joinWith(2, 0), Conflict)
+	l.ask(ticketOf(1, 2, holder, 2, 20), Conflict)
+	l.ask(ticketOf(1, 2, 0, 2, 0), Conflict)
 	l.ask(Request{Kind: LeaveSite, Force: true}, "")
-	l.ask(withSpare(2, 20), Conflict)
-	l.ask(withSpare(2, 40), "")
-	l.is("it keeps its place through a leaving", l.Tie.Serial == 40 && l.Tie.Holder == holder)
+	for spare := byte(40); spare < 42; spare++ {
+		l.ask(ticketOf(1, 2, holder, 30, spare), "")
+		l.is("it keeps its place and its key through a leaving, and so its backups", l.Tie.Serial == 30 && l.Tie.Holder == holder)
+	}
+	l.ask(Request{Kind: LeaveSite, Force: true}, "")
+	l.ask(ticketOf(1, 3, holder, 30, 50), "")
+	l.ask(ticketOf(1, 3, holder, 50, 60), "")
+	l.is("keys that were changed after a leaving take one spare", l.Tie.Serial == 50 && l.Tie.Holder == holder)
+}
+
+func TestALowerSerialAloneEndsNoTicket(t *testing.T) {
+	l := newMember(t)
+	holder, another := l.Tie.Holder, ticketOf(3, 2, 0, 2, 0)
+	l.ask(ticketOf(1, 2, holder, 2, 30), "")
+	_, refusal := l.planJoin(&another)
+	l.is("another site's asks for a leaving", refusal != nil && strings.Contains(refusal.Message, "site leave"))
+	l.ask(ticketOf(2, 2, holder, 2, 0), "")
+	l.is("a site with new keys and an old backup has its hall again", l.Tie.Serial == 2 && l.Tie.Holder == holder)
 }

@@ -7,7 +7,7 @@ import "wattlease/internal/base/power"
 
 func (s *State) planLeave(r *Request) (func(), *Refusal) {
 	if s.Tie == nil && r.Force && s.FormerTie.HasLastWord() {
-		return func() { s.FormerTie = s.FormerTie.former() }, nil
+		return func() { s.FormerTie = s.formerOf(s.FormerTie) }, nil
 	}
 	if s.Tie == nil {
 		return nil, refuse(Conflict, "this cluster is in no site")
@@ -98,14 +98,18 @@ func (s *State) keepCapWithinBase() {
 func (s *State) endTie() {
 	s.keepCapWithinBase()
 	if s.Format() >= Format5 && (s.Bound() || s.Tie.Parted || s.FormerTie == nil) { // a joining that failed must not hide the cluster's true place
-		s.FormerTie = s.Tie.former()
+		s.FormerTie = s.formerOf(s.Tie)
 	}
 	s.Tie = nil
 }
 
-// former returns no more than says which hall the cluster was.
-func (t *Tie) former() *Tie {
-	return &Tie{Ticket: Ticket{HallID: t.HallID, Digest: t.Digest}, Holder: t.Holder}
+// formerOf returns no more than says which hall the cluster was, and whether its keys have changed since.
+func (s *State) formerOf(t *Tie) *Tie {
+	former := &Tie{Ticket: Ticket{HallID: t.HallID, Digest: t.Digest}, Holder: t.Holder}
+	if s.Format() >= Format7 {
+		former.Key = t.Key
+	}
+	return former
 }
 
 // endTieWithLastWord ends a leaving that the site has heard of. The cluster keeps the ticket, so that it can tell the site again after a recovery there.

@@ -47,6 +47,8 @@ type Tie struct {
 	LoadsRose uint64 `cbor:",omitempty" format:"6"` // the revision of the last reading that passed the hall's credit
 	RoomMade  uint64 `cbor:",omitempty" format:"6"` // the site's feed has room for the loads up to this revision
 
+	Outgrown []uint32 `cbor:",omitempty" format:"7"` // the Digests of the last keys that spares have replaced
+
 	LastWord wire.HallTerms `cbor:",omitzero"` // in a FormerTie: the terms with which it left, if the site has heard that
 }
 
@@ -270,7 +272,7 @@ func (t *Tie) doubted() *Tie {
 	if t == nil {
 		return nil
 	}
-	tie := &Tie{Ticket: t.Ticket, Joined: t.Joined, Holder: t.Holder, Leaving: t.Leaving, New: t.New, Former: t.LastBase()}
+	tie := &Tie{Ticket: t.Ticket, Outgrown: t.Outgrown, Joined: t.Joined, Holder: t.Holder, Leaving: t.Leaving, New: t.New, Former: t.LastBase()}
 	if t.Parted { // its own cap holds it, so it waits for no site
 		tie.Parted, tie.Joining, tie.Settled = true, true, true
 	}

@@ -11,6 +11,9 @@
 | A command that rotates the ticket | The steps for new keys would stay unsafe for whoever left it out |
 | Each printed ticket has a new serial | Every joining would spoil the hall's backups, and a rebuilt hall derives its identity from its first key. Halls of 0.6.0 would refuse it |
 
+**The first fix had three bugs,** which an independent test by a model found. A hall that had once left took the spare at every joining, which spoiled its backups (`each-join-spoils-a-halls-backups`).
+And it refused any ticket with a lower serial, even that of a restored site or a new one (`old-site-backup-locks-a-hall-out`, `new-sites-ticket-called-ended`). It now refuses only a key that it has replaced (`TestALowerSerialAloneEndsNoTicket`), and keeps its key through a leaving.
+
 **Cost.** A new field in tickets and in format 7. A hall of 0.6.0 gets no spare, so its ticket still ends only with `hall remove`.
 
 **Tests.** `TestAHallWithNewKeysTakesItsTicketsSpareAndNoEarlierKey` and `TestAHallsSpareKeyEndsItsEarlierOnes`. On real processes, `old-keys-borrow-for-a-hall` has two changes of keys, a restore of the site and a thief.
