@@ -22,6 +22,17 @@ func all() (slips []func(string) string) {
 		func(line string) string { return strings.Replace(line, ": ", ": [", 1) + "]" }, func(line string) string { return strings.Replace(line, ": ", ": {", 1) + "}" })
 }
 
+// quotesSecret reports whether a text has any six characters of Secret in a row.
+func quotesSecret(text string) bool {
+	const enough = 6
+	for i := range len(Secret) - enough + 1 {
+		if strings.Contains(text, Secret[i:i+enough]) {
+			return true
+		}
+	}
+	return false
+}
+
 // Check reads the file with each line spoiled in each way, and fails if an error quotes a part of Secret.
 func Check(t *testing.T, read func(file string) error, lines ...string) {
 	t.Helper()
@@ -31,7 +42,7 @@ func Check(t *testing.T, read func(file string) error, lines ...string) {
 			spoilt := slices.Clone(lines)
 			spoilt[i] = slip(lines[i])
 			if err := read(strings.Join(spoilt, "\n")); err != nil {
-				if refused++; strings.Contains(err.Error(), Secret[1:7]) {
+				if refused++; quotesSecret(err.Error()) {
 					t.Errorf("%q gives: %v", spoilt[i], err)
 				}
 			}
