@@ -196,7 +196,11 @@ func (r *Root) Inherit(all []billing.Inheritance) {
 func (r *Root) Yield(kept []billing.Record) {
 	for i := range kept {
 		if r.leader != nil {
-			nodes := r.state.NumbersOf(billing.WholePart(kept[i].Members))
+			named := kept[i].AllNodes()
+			if kept[i].EndGuessed { // a date may lengthen it, and then not on all that it has ever had
+				named = kept[i].Members
+			}
+			nodes := r.state.NumbersOf(billing.WholePart(named))
 			r.leader.bills.withCollector(func(c *billing.Collector) { c.Yield(&kept[i], nodes) })
 		}
 	}

@@ -60,6 +60,9 @@ type Head struct {
 	Unsettled     int64     `cbor:",omitempty" format:"7"` // the latest end of a run that was forgotten before its neighbours had heard of it
 	ForgotRevived bool      `cbor:",omitempty" format:"7"` // a run that the last recovery took from a file is gone again
 
+	// PaidElsewhere is where kept records may have paid for nodes that their runs in the book lack, as after a growth that the recovery lost.
+	PaidElsewhere regions `cbor:",omitempty" format:"7"`
+
 	AwaitsFiles bool `cbor:",omitempty" format:"7"` // the book has yet to take in all that the roots' files have kept
 
 	// These are KnownSince and LastRun as the last recovery found them.

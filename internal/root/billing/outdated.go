@@ -42,6 +42,11 @@ func (b *Book) takeFiled(i *Inheritance) {
 	if r.Outdated.Recorded = i.Number != 0 && !i.EndGuessed; r.Outdated.Recorded && r.CopiedAt == 0 {
 		r.Copy, r.Listed = Slice{}, Slice{}
 	}
+	if grown := (Region{i.On.Without(r.allNodes()), b.filed(i).common(Period{0, b.LastLost.Until})}); !grown.empty() {
+		if b.PaidElsewhere = b.PaidElsewhere.without(grown).with(grown); len(b.PaidElsewhere) > maxTaken {
+			b.PaidElsewhere = regions{b.PaidElsewhere.hull()}
+		}
+	}
 	r.Filed, r.Outdated.Alone, r.Outdated.Shared, r.Outdated.Gap = b.filed(i), i.Measured-i.Shared, i.Shared, i.Sums.Had-i.Measured
 }
 

@@ -186,3 +186,25 @@ func TestARecountOutdatesARunsCopy(t *testing.T) {
 		t.Errorf("it is outdated at first is %v", atFirst)
 	}
 }
+
+func TestAGrowthThatARestoreLostKeepsDatesOnlyFromThoseNodes(t *testing.T) {
+	w := newWorld(t)
+	grown := w.start("grown", 1, 1)
+	backup := w.backUp()
+	w.pass(2000)
+	w.place(grown, power.Normal, ranges.Of(1, 2))
+	w.pass(10_000)
+	w.endAll(grown)
+	kept := w.last(grown)
+	kept.Members = "more"
+	w.restore(backup, 2)
+	for range 2 {
+		w.collector.Yield(&kept, ranges.Of(1, 2))
+		w.collector.UnrecordedAfter([]Record{kept})
+		w.pass(1000)
+	}
+	lost := w.place(Key{"lost", noon + 4000}, power.Normal, ranges.Of(2, 3))
+	w.end(lost, w.date()-noon-8000, Dated)
+	w.pass(2000)
+	w.wantBill(lost, 18_000, 8000, 4000)
+}

@@ -3,6 +3,7 @@ package billing
 import (
 	"cmp"
 	"slices"
+	"strings"
 )
 
 // A scheduler dates runs after a recovery that only the roots' files had. This file lets the book follow those dates.
@@ -120,7 +121,7 @@ func (b *Book) IsTooSoonFor(from, until int64) bool {
 func (b *Book) answersFor(r *Run, kept *Record) bool {
 	if b.Format7 {
 		isOwn := r.Saved != nil && r.Saved.First() == kept.First() && r.CopiedAt == 0
-		return isOwn || r.isFiled() && (r.CopiedAt == 0 && r.Members == kept.Members || r.CopiedAt != 0 && r.allNodes().Size() >= kept.Nodes)
+		return isOwn || r.isFiled() && !strings.HasSuffix(kept.AllNodes(), Cut)
 	}
 	_, known := r.copied()
 	return r.Kept != nil || kept.Ended == 0 && (r.CopiedAt <= r.From || known && b.Format6)

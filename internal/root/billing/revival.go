@@ -58,7 +58,7 @@ func (b *Book) Recover(epoch uint64, kept, listed int64) {
 	}
 	before := b.LastRecord >> 32
 	if b.Format7 {
-		b.AwaitsFiles, b.KnownBefore, b.LastKeptRun = true, b.KnownSince, b.LastRun
+		b.AwaitsFiles, b.PaidElsewhere, b.KnownBefore, b.LastKeptRun = true, nil, b.KnownSince, b.LastRun
 		for _, r := range b.bySerial {
 			r.Filed, r.Outdated.Recorded = Period{}, false
 		}

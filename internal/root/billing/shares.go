@@ -2,6 +2,7 @@ package billing
 
 import (
 	"reflect"
+	"slices"
 
 	"wattlease/internal/base/ranges"
 )
@@ -113,6 +114,9 @@ func (r *Run) unknownOn(nodes ranges.Set) regions {
 func (c *Collector) keptByOthers(r *Run, region Region) (paid regions) {
 	if r.Revival != nil && r.Tag != 0 || region.From >= c.book.LastLost.Until {
 		return nil
+	}
+	if c.book.IsAddedToLostTime(r) {
+		paid = slices.Clone(c.book.PaidElsewhere)
 	}
 	near, _ := c.book.index.near(region) // if they are not known, the run is not charged
 	for _, other := range near {

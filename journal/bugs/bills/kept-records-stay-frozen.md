@@ -26,6 +26,7 @@ An independent test of that change, by a model, and seeds in which the scheduler
 | `restore-brings-back-a-gone-neighbours-share`, `second-restore-bills-a-stale-share` | A copy kept its shares for up to 10 s after a recount | A recount renews it |
 | Seeds 981001382 and 383 | An old copy outweighed the run's corrected record | A record with a known end outdates all copies |
 | `dates-drop-a-kept-records-energy` | Dates joined two kept runs, and the second's sum was lost | They stay two |
+| `one-grown-job-blocks-all-dates` | A record on nodes that its run in the book lacked kept dates from adding any time before its end | Only those nodes are a gap for an added run |
 | Seeds 981000003 and 206 | Dates that came once, before the leader had read the files, added no lost time | They leave the bookmark, so the scheduler repeats them |
 | Seed 981001431 | A backup's run was counted without a guest that only a file had | That guest has it counted again |
 | Seeds 980001630 and 981001226 | A scheduler's end was drawn to one that no notice had dated | It is not |
