@@ -396,10 +396,15 @@ func (b *billingRun) readBills() (usage joblog.Usage, answered bool) {
 		}
 		runs, _ := c.Runs(job.ID) // Usage has just read the file
 		for _, r := range runs {
-			if billing.IsMonthsEnd(r.Ended) && b.log.state.Runs.LastList.At <= max(r.Ended, b.lost.Until+2*offerGap.Milliseconds()) {
-				continue // the roots take it to run on, and only the next list can show that its end notice was lost, once the book has the record
+			listed := b.log.state.Runs.LastList.At
+			if billing.IsMonthsEnd(r.Ended) && listed <= r.Ended {
+				continue // the roots take it to run on, and only the next list can show that its end notice was lost
 			}
-			b.checkBill(job, r)
+			known := job
+			if billing.IsMonthsEnd(r.Ended) && listed <= b.lost.Until+2*offerGap.Milliseconds() { // that list may have come before the book had the record
+				known.End = billingDay
+			}
+			b.checkBill(known, r)
 		}
 		for key := range b.read {
 			if key.ID == job.ID && !slices.ContainsFunc(runs, func(r billing.Record) bool { return r.Key == key }) {
