@@ -7,5 +7,5 @@
 second=${FORMAT6:?}; [ -z "${CONTROL:-}" ] || second=$WL
 CAP=130kW; up --device inband; sleep 1; bg second "$second" manager --id 2 --listen "$NET.11:0"; sleep 2
 wl device hold 'n[01-16]' 3.1kW; sleep 8; wl status | grep -q devices_departing || exit 2
-stop manager; sleep 3; wl device release 'n[01-16]'; sleep "${WAIT:-25}"
+crash manager; sleep 3; wl device release 'n[01-16]'; sleep "${WAIT:-25}"
 try status; try why n01; s=$(sum); echo "the settings are $s W, under a cap of 130000 W"; ((s > 125000))

@@ -23,7 +23,7 @@ type Restore struct {
 
 // Help is kong's longer description.
 func (*Restore) Help() string {
-	return `For when most roots' disks are lost; for fewer, see "wattlease root replace". Stop every root, empty its data directory, and run this with --live on each in place of "wattlease root". Managers and nodes can keep running: nodes are at their floors for at least 16 seconds, while the roots listen for them. Later starts are plain "wattlease root".
+	return `For when most roots' disks are lost; for fewer, see "wattlease root replace". Stop every root, empty its data directory, and run this with --live on each in place of "wattlease root". Managers and nodes can keep running: nodes are at their floors for about 16 seconds, while the roots listen for them. Later starts are plain "wattlease root".
 
 Changes made after the backup are lost. So the backup's cap is not trusted: name today's with --cap. Nor is the rest: nodes stay at their floors until you have said "wattlease confirm". Until then, only admin.token works.`
 }
