@@ -34,6 +34,29 @@ Each review read the changed tests, checkers and promises of one area against 7d
 | No test of package `billing` runs format 6, and `TestARunThatKeepsChanging` changes every 10 s, and no longer 2 | Less is covered | Mended. None runs format 5 |
 | After a connector's outage, the next job on a node can have a gap, where a sharer used to pay | Weaker for that job | A recorded cost |
 
+### The later changes
+
+An independent review, by a model, read the changed tests, scripts, checkers and promises since 41bfba6f, and some earlier ones that nobody had read. It ran no removals of rules, and only the mutations named here.
+
+| Change | Verdict | Outcome |
+|---|---|---|
+| `redfish-scouts-of-a-parallel-job-wait` allowed a loss of 35%, and not 30% | Weaker than needed: its control lost 27.7% on real processes, and 25.7 to 28.2% in six simulated seeds | Mended. One run then lost 17.6% |
+| `promises.md`: a BMC that disobeys shows in 15 s, and not 2 s. The wait after a recovery is at least 12 s, and not 16 | Weaker on that page. The manual of 0.6.0 had both figures of each pair, and the weaker one was kept | No fix of the product |
+| `promises.md`: a reboot with no caches needs `confirm`, and a bare `job end` after a restore leaves a gap | Weaker on availability, and on exact bills | Costs. Its other changes are as strong or stronger |
+| `checkFloorsFit` excused any forced leaving beside a guessed node | Weaker, with no bound | Narrowed to the guessed watts, under the cap alone |
+| The bills' seeds skipped a record cut at a month's end, until a list came 6 s after a restore | Slightly weaker | Narrowed: only its end is excused |
+| `job-gets-its-range` takes the mean of 20 looks | It forgave a short delay | One of the first four must be right too |
+| `slips.Check` looked for another part of the secret | It missed a quotation from the third character on | Mended: any six characters |
+| `old-manager-never-ends-a-trial` stopped a manager while another was up | It played a handover, and no longer a death | Mended |
+| `bmc/login_test.go` loses the case of a changed password, with the fix that it tested | Weaker: no case bounds the tries of two calls that are refused together for good | Reported |
+| `TestOneChangeIsBoundedByTheClustersSize` passes the bound on text with circuits | Looser by design: only the body's size bounds the text of a list of jobs | Accepted |
+| `TestOnlyALateCutOfASlowDeviceCostsTheOthers`, and the neighbour of a vanished job in `kube/bills_test.go` | Each gives up a benefit that a history with the same signs cannot have: the others' watts, and a bill with no gap. Both still have tight bounds | Accepted |
+| A hall's unasked cap counts once the ledger fits it beside its loads | Later than before, but the 5 s still apply | Accepted |
+| `thrift` lost its test of likeness to the trainer, with the networks | Its other tests are as strict. Of three mutations of its cuts, they catch one, and `sim/thrift_test.go` the other two | Accepted |
+| Scripts went from `FORMAT5` to `FORMAT6` | They assert the same of the pair that may run together. Those whose bug needed a peer of 0.5.0 now only show that an upgrade works | Accepted |
+| `restore --live` in the scripts of access and bills; `simlib.sh`; `redfish-short-jobs-keep-unused-watts` | As strict. Every restore there says what it is for, and the last script has three seeds for one | |
+| The bills' seeds' excuses for a restore; `checkReserves` with holds; `check_site_loads.go` on bounds; `evidence_test.go`, `registered_test.go`, `meter_test.go`, `formats_test.go`; `later-limit-loses-its-room-for-holds`; eight scripts that use `crash` | Stricter, or as strict as in 0.6.0 again | |
+
 ## Since 0.5.0
 
 The review read every changed or deleted line of `faults/`, the auditor, the simulator's checkers and promises.md, and every removed line of a Go test outside the estimator and the old trainer. It compared the lists of tests' names, too.
