@@ -12,6 +12,7 @@ import (
 
 	"go.yaml.in/yaml/v4"
 
+	"wattlease/internal/base/calendar"
 	"wattlease/internal/base/text"
 )
 
@@ -78,7 +79,7 @@ func parseSignIn(data []byte) (*SignIn, error) {
 			return nil, fieldError{pair[0].Value, pair[0].Line, errors.New("has an empty value")}
 		}
 	}
-	if in.Session, err = time.ParseDuration(session); err != nil || in.Session < time.Second || in.Session > longestSession {
+	if in.Session, err = calendar.ParseLength(session); err != nil || in.Session < time.Second || in.Session > longestSession {
 		return nil, fieldError{"session", lines["session"], fmt.Errorf("want a time from 1s to %.0fh, such as 12h", longestSession.Hours())}
 	}
 	if issuer, err := url.Parse(in.Issuer); err != nil || !IsProtected(issuer) || issuer.User != nil || strings.ContainsAny(in.Issuer, "?#") {

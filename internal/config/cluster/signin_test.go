@@ -36,6 +36,8 @@ func TestTheFileForSignInNamesItsFaults(t *testing.T) {
 		good + "client_secret: 12e45\n":               "chmod 600",
 		good + "# K\xfchlung\n":                       "line 5: the file has a character in another encoding",
 		good + "session: 12\n":                        "line 5: session: want a time",
+		good + "session: 2d\n":                        "<nil>",
+		good + "session: 8d\n":                        "line 5: session: want a time",
 		good + "session: 169h\n":                      "line 5: session: want a time",
 		good + "domain: '@lab'\n":                     "line 5: domain: want only",
 		good + "client_secret: x\n":                   "chmod 600",
