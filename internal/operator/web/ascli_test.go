@@ -62,6 +62,10 @@ func seeAMeterAndARamp(s *script, tab *browsertest.Tab) {
 	tab.Fill("#change-amount", "2")
 	tab.Fill("#change-reason", "asked"+kb.Enter)
 	tab.See("#preview-summary", "a band of 3000000 W")
+	s.onStatus(func(status *api.Status) { status.RampWPerMin, status.BandW = 1e6, 1e6 }) // another operator's change
+	tab.See("#schedule", "a band of 1 MW")
+	tab.Fill("#change-amount", "3"+kb.Enter)
+	tab.See("#preview-summary", "a band of 1000000 W")
 	tab.Fill("#ramp-band", "0"+kb.Enter)
 	tab.See("#preview-summary", "a band of 0 W")
 	tab.Click("#change-cancel")

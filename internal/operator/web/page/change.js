@@ -99,7 +99,7 @@ export class ChangeDialog {
       now: `${describeCap(status)} The ${status.is_site ? "bases" : "floors"}${status.loads_w ? " and other loads" : ""} allow no less than ${exactWatts(status.lowest_w)}, and the feed no more than ${exactWatts(status.feed_w)}.`,
     });
     this.#offer(newLimit(status));
-    this.#offer(newRamp(status));
+    this.#offer(newRamp(status, () => this.#status?.band_w ?? 0));
   }
 
   /** @param {import("./types").Circuit} [circuit] */

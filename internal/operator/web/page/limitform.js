@@ -99,14 +99,14 @@ export function removedLimit(l) {
   };
 }
 
-/** @param {import("./types").Status} status @returns {Target} */
-export function newRamp(status) {
+/** @param {import("./types").Status} status @param {() => number} presentBand Others may change it while the dialog is open. @returns {Target} */
+export function newRamp(status, presentBand) {
   return {
     title: "Set the ramp", label: "The draw may rise each minute by", path: "/v1/ramp", unit: status.former_w ?? status.cap_w, button: "change-ramp", parts: ["band"],
     now: status.ramp_w_per_min ? `It is ${describeRamp(status)} now. 0 turns it off.${status.band_w ? " A band that you leave empty stays as it is, and 0 is none." : ""}` : "It is off, so the draw may rise at once.",
     read() {
       const rate = readWatts("change-amount", "change-unit");
-      const keptBand = rate ? status.band_w ?? 0 : 0;
+      const keptBand = rate ? presentBand() : 0;
       const body = { ramp_w_per_min: rate, band_w: typed("ramp-band") ? readWatts("ramp-band", "change-unit") : keptBand };
       return body.ramp_w_per_min ? { body, confirm: `Set the ramp to ${describeRamp(body)}`, subject: "The ramp" } : { body, confirm: "Turn the ramp off", subject: "The ramp's end" };
     },
