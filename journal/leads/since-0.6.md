@@ -38,6 +38,11 @@ None of these has a script. They come from the authors of the fixes, and from in
 | With syncs of 0.7 s, restarting both managers at once can cost leases. Raising the floors of `bmc` nodes under a ramp costs 10 to 30 kW | Seen, on 0.6.0 too |
 | Racks' meters with `sample: 5s` counted 6.4 kW after a leader's death, where 0.6.0 counted 3.5 | One run |
 | 92 of 800 seeds from 140000005000 miss `reuse`. Seed 480000001130 misses it by 393 W with no quarantine, and 460000000398 with a node on trial | Not traced |
+| After a site's keys change, a hall accepts its old ticket, and loses its loan until it joins again | One run, not traced |
+| After a dead ticket and `leave --force`, a join with a fresh ticket takes 6.7 s, not 0.5, and the site warns `root_slow` of a healthy root | Two runs of two, not traced |
+| `job priority` of an array skips a suspended task, and does not say so | Seen in a test, not traced |
+| A CLI of 0.6.0 drops a ticket's spare key, so new keys do not end that hall's old ticket | The drop was seen in a test |
+| `ramp set` without `--band` ends the band, where the page keeps it | Read |
 
 ## What no seed covers
 
