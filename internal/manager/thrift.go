@@ -263,6 +263,9 @@ func (n *member) isWorthRaise(now clock.Time, target power.Watts) bool {
 	if n.enclave.keepsForcing(now) && !n.thrift.Budget.Affords(now, 3) { // it must leave two writes for those cuts
 		return false
 	}
+	if target == n.testHeadroom() && (n.testing() || n.quarantined()) { // no lower setting tests the device, however near
+		return n.thrift.Budget.Affords(now, 1)
+	}
 	return n.thrift.WorthRaise(now, n.Floor+target)
 }
 

@@ -176,7 +176,9 @@ func (a *Agent) Receive(from netip.AddrPort, m wire.Message) {
 			return
 		}
 		if m.Recorded {
-			a.announcer.recorded = a.announcer.recorded || m.Echo == a.config.Run
+			if m.Echo == a.config.Run {
+				a.announcer.recorded = new(a.fence.Epoch)
+			}
 			return
 		}
 		if m.Counted {

@@ -39,7 +39,7 @@ type announcer struct {
 	gap       time.Duration // 0 until the first announcement since then
 	refreshes int           // made while it had grants
 	moved     bool          // the newest grant says that the roots have an old address
-	recorded  bool          // as in wire.Probe
+	recorded  *uint64       // the epoch in which it heard wire.Probe.Recorded, which a restore may undo; nil for none
 }
 
 func (s *announcer) noteGrant(now clock.Time, moved bool) {
@@ -91,7 +91,8 @@ func (a *Agent) nextRefreshGap() time.Duration {
 }
 
 func (a *Agent) isUnrecorded() bool {
-	return (a.hardware.Ungated || a.hardware.Boost != 0) && !a.announcer.recorded
+	epoch := a.announcer.recorded
+	return (a.hardware.Ungated || a.hardware.Boost != 0) && (epoch == nil || *epoch != a.fence.Epoch)
 }
 
 func (a *Agent) nextAnnounceGap() time.Duration {

@@ -109,3 +109,16 @@ func TestAnOverdrawnNodeWithNoGrantsSoonTellsTheRoots(t *testing.T) {
 		t.Error("the announcement is not repeated, though it may have been lost")
 	}
 }
+
+func TestAGuardsWordIsRepeatedToRestoredRoots(t *testing.T) {
+	b := newBench()
+	b.hardware.Ungated = true
+	b.restart()
+	b.call(5)
+	if b.Receive(somewhere, &wire.Probe{Node: "n1", Echo: b.config.Run, Recorded: true}); b.announcement(false).Unrecorded {
+		t.Fatal("it is repeated though it is on record")
+	}
+	if b.Agent.fence.Epoch++; !b.announcement(false).Unrecorded {
+		t.Error("it is not repeated in the next epoch")
+	}
+}

@@ -45,10 +45,15 @@ type Feeds struct {
 
 type side struct {
 	well      clock.Time // when it last showed that, at the earliest; 0 for never
-	stamp     int64      // of that sample, if it was scraped. A server whose clock is set back gives older ones as new
+	samples   []sample   // the newest of each of its values
 	back      clock.Time // when it counts again
 	dead      clock.Time // the same, from the last value that showed it dead
 	complaint error
+}
+
+type sample struct {
+	stamp int64      // if it was scraped. A server whose clock is set back gives older ones as new
+	taken clock.Time // at the earliest; 0 if that is unknown
 }
 
 // Check returns why the values of a poll that began at some time show no live feed, or nil.
@@ -104,22 +109,25 @@ func (f *Feeds) Read(began, now clock.Time, feed int, values []Value, failure er
 	if s.well != 0 && now.Sub(s.well) > unreadAfter {
 		s.back = max(s.back, now.Add(backAfter))
 	}
-	switch stamp := oldestStamp(values); {
-	case s.stamp == 0 && IsAhead(values):
-		s.stamp, s.complaint = stamp, ErrStandsAhead
-	case stamp == 0 || stamp > s.stamp:
-		s.well, s.stamp = oldest(began, values), stamp
-	}
+	s.well = max(s.well, s.follow(began, values))
 }
 
-// oldestStamp returns 0 if no value was scraped.
-func oldestStamp(values []Value) (stamp int64) {
-	for _, v := range values {
-		if v.isScraped() && (stamp == 0 || v.Scrape.Stamp < stamp) {
-			stamp = v.Scrape.Stamp
-		}
+// follow returns since when each of a poll's values has shown the feed live, or 0. One series can die while the others go on.
+func (s *side) follow(began clock.Time, values []Value) (well clock.Time) {
+	if len(s.samples) != len(values) {
+		s.samples = make([]sample, len(values))
 	}
-	return stamp
+	well = began
+	for i, v := range values {
+		switch last := &s.samples[i]; {
+		case last.stamp == 0 && v.Scrape.Ahead:
+			last.stamp, s.complaint = v.Scrape.Stamp, ErrStandsAhead
+		case !v.isScraped() || v.Scrape.Stamp > last.stamp:
+			*last = sample{v.Scrape.Stamp, oldest(began, values[i:i+1])}
+		}
+		well = min(well, s.samples[i].taken)
+	}
+	return well
 }
 
 // Loss returns why a feed counts as lost, or nil.

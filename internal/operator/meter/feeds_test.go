@@ -30,3 +30,17 @@ func TestAFeedWhoseFirstSampleIsDatedAheadCountsOnlyOnceItHasAnother(t *testing.
 		}
 	}
 }
+
+func TestADeadSeriesThatIsDatedAheadLosesItsFeedBesideALiveOne(t *testing.T) {
+	feeds := meter.Feeds{LostUnder: 180}
+	for second := range int64(10) {
+		now := clock.Time(0).Add(time.Duration(second+1) * time.Second)
+		live := meter.Value{Watts: 230, Scrape: meter.Scrape{Stamp: 1000 * (second + 1), From: now, To: now}}
+		ahead := meter.Value{Watts: 230, Scrape: meter.Scrape{Stamp: 1000 * (min(second, 5) + 30), From: now, To: now, Ahead: true}}
+		feeds.Read(now, now, 0, []meter.Value{live}, nil)
+		feeds.Read(now, now, 1, []meter.Value{live, ahead}, nil)
+		if err := feeds.Loss(now); (err == nil) != (1 <= second && second <= 7) {
+			t.Errorf("second %d gives %v", second, err)
+		}
+	}
+}

@@ -79,3 +79,18 @@ func TestATestLetsAJobGoThatCannotDecideIt(t *testing.T) {
 		t.Errorf("the next job has not decided the test: %s", s.potentials())
 	}
 }
+
+func TestADeviceWithABudgetGetsTheLastWattsOfItsTest(t *testing.T) {
+	sheet, _ := datasheet.Named("redfish")
+	s := newScriptOn(t, sheet, 1, ample)
+	s.allowForHolds()
+	s.wait(time.Minute)
+	s.save(capOf(4 * 212))
+	s.wait(20 * time.Second)
+	s.save(state.Request{Kind: state.TestDevices, Nodes: "n[1-4]"})
+	s.wait(10 * time.Second)
+	s.save(capOf(ample))
+	if s.wait(2 * time.Minute); !s.log.state.Node("n1").Passed || !s.log.state.Node("n4").Passed {
+		t.Errorf("they have not passed: %s", s.potentials())
+	}
+}

@@ -6,8 +6,11 @@
 
 **Cause.** The second call's refusal was taken for the end of a session, and not counted.
 
-**Fix.** It counts. After 5 s with no success, calls go one at a time until one gets through, so a BMC that refuses while it boots still gets its second try.
+**Partly fixed.** After 5 s with no success, calls go one at a time until one gets through. So a BMC that refuses while it boots sees only one wrong password at first.
 
-**Cost.** A BMC that wrongly refuses two calls at once, straight after a success, is not asked again until the password's file is touched.
+**Undone.** Counting the second refusal too kept the total at two. But an independent test, by a model, then had a shared BMC refuse for 2 s. That used up both tries, so no lowering reached its nodes until an operator touched the password's file. That was worse than the bug.
+Sending every call alone would let one slow read hold up the cuts of all of that BMC's nodes.
 
-**Tests.** `TestCallsThatAreRefusedTogetherUseUpBothTries`.
+**Still open.** A changed password can be sent three times. A BMC that takes over 4 s to refuse gets it again and again, since that looks like silence (`slow-refusals-lock-a-bmcs-account`). Sessions have neither problem.
+
+**Tests.** `TestASharedBMCThatRefusesForAWhileIsTriedAgain`; script `brief-refusal-ends-a-shared-bmcs-logins`.

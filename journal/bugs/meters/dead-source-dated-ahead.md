@@ -8,6 +8,8 @@
 
 **Fix.** It counts only once a newer sample has come. The check waits for that, for two and a half samples.
 
+An independent test, by a model, then kept a dead feed live for 32 s beside a second series, since only the oldest stamp had to move. Each series is now followed by itself.
+
 **Cost.** A check of such a source takes one scrape longer.
 
-**Tests.** `TestACheckWaitsForASampleThatIsDatedAheadToMove` and `TestAFeedWhoseFirstSampleIsDatedAheadCountsOnlyOnceItHasAnother`.
+**Tests.** `TestACheckWaitsForASampleThatIsDatedAheadToMove` and `TestAFeedWhoseFirstSampleIsDatedAheadCountsOnlyOnceItHasAnother`, `TestADeadSeriesThatIsDatedAheadLosesItsFeedBesideALiveOne`; script `dead-series-dated-ahead-keeps-its-feed`.

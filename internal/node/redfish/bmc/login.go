@@ -107,8 +107,8 @@ func (c *Client) attempt(ctx context.Context, call func(*gofish.APIClient, map[s
 	if err := c.logIn(ctx); err != nil {
 		return err
 	}
-	api, header, sent := l.api, l.header, credentials{l.value, l.kept.Password, l.kept.Token == "", l.proven}
-	alone := !sent.proven || sent.isPassword && time.Since(l.passed) > loginGap
+	api, header, sent := l.api, l.header, credentials{l.value, l.proven}
+	alone := !sent.proven || l.kept.Token == "" && time.Since(l.passed) > loginGap
 	if !alone {
 		<-l.lock
 	}
@@ -124,8 +124,8 @@ func (c *Client) attempt(ctx context.Context, call func(*gofish.APIClient, map[s
 
 // credentials are those that a call went out with. Another may have changed the login's since.
 type credentials struct {
-	value, stamp       string
-	isPassword, proven bool
+	value  string
+	proven bool
 }
 
 // judgeAnswer takes in what a call's result says of its credentials.
@@ -133,8 +133,6 @@ func (c *Client) judgeAnswer(ctx context.Context, sent credentials, err error) e
 	l, value, proven := &c.login, sent.value, sent.proven
 	unauthorized, forbidden := statusOf(err) == http.StatusUnauthorized, statusOf(err) == http.StatusForbidden
 	switch {
-	case l.value == "" && unauthorized && sent.isPassword && sent.stamp == l.kept.Password: // It was under way at another's refusal, and has used up a try too.
-		return c.refused(err)
 	case l.value != value && (unauthorized || forbidden):
 		return fmt.Errorf("%w: %w", errSessionEnded, err)
 	case l.value != value:

@@ -35,14 +35,13 @@ func (p pipes) dial(context.Context, string, string) (net.Conn, error) {
 	return near, nil
 }
 
-func TestCallsThatAreRefusedTogetherUseUpBothTries(t *testing.T) {
+func TestASharedBMCThatRefusesForAWhileIsTriedAgain(t *testing.T) {
 	for name, c := range map[string]struct {
 		silence, refusing time.Duration
 		refusals          int64
-		recovers          bool
 	}{
-		"the password is changed":   {0, time.Hour, 2, false},
-		"it refuses while it boots": {time.Minute, 30 * time.Second, 1, true},
+		"it refuses two calls at once": {0, 2 * time.Second, 2},
+		"it refuses while it boots":    {time.Minute, 30 * time.Second, 1},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			var refusals, refusesUntil atomic.Int64
@@ -80,7 +79,7 @@ func TestCallsThatAreRefusedTogetherUseUpBothTries(t *testing.T) {
 				nodes.Wait()
 				time.Sleep(2 * time.Second)
 			}
-			if err := get(); refusals.Load() != c.refusals || (err == nil) != c.recovers {
+			if err := get(); refusals.Load() != c.refusals || err != nil {
 				t.Errorf("%s: the password was refused %d times, and a call now gives %v", name, refusals.Load(), err)
 			}
 		})
