@@ -46,7 +46,7 @@ func (n *member) review(now clock.Time) {
 	n.sharing = n.answering(now) && n.Leaving == 0
 	switch {
 	case n.sharing:
-		need = n.underRamp(now, n.need(most))
+		need = n.throughStep(now, n.underRamp(now, n.need(most)))
 	case !n.answering(now) && (!n.hasFallen(now) || n.Hold != 0):
 		stuck = n.lease.Held()
 	}

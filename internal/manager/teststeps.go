@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"wattlease/internal/base/clock"
+	"wattlease/internal/policy/allocate"
 	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/wire"
 )
@@ -23,8 +24,9 @@ const (
 
 // testSteps follows one node's test.
 type testSteps struct {
-	tested, rests bool // by its last grant
-	up            bool // its device was last above its floor
+	tested, rests bool       // by its last grant
+	up            bool       // its device was last above its floor
+	stepped       clock.Time // when it was last seen to go down; 0 for never
 
 	job     uint32        // that the rest is about
 	heard   clock.Time    // its last report
@@ -38,9 +40,11 @@ func (n *member) followTest(now clock.Time, r *wire.Report) {
 	if n.Testing || n.steps.pauses > 0 {
 		n.limitHold(now, r)
 	}
-	if n.steps.tested && n.steps.up && r.Landed == 0 && n.thrift.Budget.Begun() { // a step down, and the one back
-		n.thrift.Budget.Pay(now)
-		n.thrift.Budget.Pay(now)
+	if n.steps.tested && n.steps.up && r.Landed == 0 {
+		if n.steps.stepped = now; n.thrift.Budget.Begun() { // for the step down, and the one back
+			n.thrift.Budget.Pay(now)
+			n.thrift.Budget.Pay(now)
+		}
 	}
 	n.steps.up = r.Landed > 0
 }
@@ -62,6 +66,15 @@ func (n *member) limitHold(now clock.Time, r *wire.Report) {
 	if s.heard = now; paused != (s.resumes != 0) {
 		n.wake()
 	}
+}
+
+// throughStep keeps a ramp from taking the test's own step for a fall of the job. A cut would begin the test anew, a whole round of turns later.
+func (n *member) throughStep(now clock.Time, need allocate.Need) allocate.Need {
+	if s := &n.steps; s.stepped != 0 && now.Sub(s.stepped) < 3*n.turn() && n.enclave.ramped() && n.testing() {
+		need.Want = max(need.Want, min(n.lease.Offer(), need.Most))
+		need.Peak = max(need.Peak, need.Want)
+	}
+	return need
 }
 
 // turn outlasts one step, and has at least one grant.

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -91,6 +92,19 @@ func TestADeviceWithABudgetGetsTheLastWattsOfItsTest(t *testing.T) {
 	s.wait(10 * time.Second)
 	s.save(capOf(ample))
 	if s.wait(2 * time.Minute); !s.log.state.Node("n1").Passed || !s.log.state.Node("n4").Passed {
+		t.Errorf("they have not passed: %s", s.potentials())
+	}
+}
+
+func TestDevicesWithBudgetsAllPassUnderARamp(t *testing.T) {
+	sheet, _ := datasheet.Named("redfish")
+	s := newScriptOn(t, sheet, 1, ample)
+	s.allowForHolds()
+	s.wait(time.Minute)
+	s.save(state.Request{Kind: state.SetRamp, Ramp: 6000})
+	s.save(state.Request{Kind: state.TestDevices, Nodes: "n[1-4]"})
+	untested := func(name string) bool { return !s.log.state.Node(name).Passed }
+	if s.wait(5 * time.Minute); slices.ContainsFunc([]string{"n1", "n2", "n3", "n4"}, untested) {
 		t.Errorf("they have not passed: %s", s.potentials())
 	}
 }
