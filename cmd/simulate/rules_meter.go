@@ -19,7 +19,7 @@ var meterRules = []rule{
 	{"a meter's margin waits for slow writes", "root/state/metering.go", "time.Second+2*write", "write"},
 	{"a load holds until the fallback has settled", "operator/meter/estimate.go", "now.Add(lasts+m.cluster.lowering())", "now.Add(m.cluster.lowering())"},
 	{"a feed that is not read is lost", "operator/meter/feeds.go", "s.well == 0 || now.Sub(s.well) > unreadAfter ||", "s.well == 0 ||"},
-	{"a feed is read as of its sample", "operator/meter/feeds.go", "stamp == 0 || stamp > s.stamp", "true"},
+	{"a feed is read as of its sample", "operator/meter/feeds.go", "!v.isScraped() || v.Scrape.Stamp > last.stamp", "true"},
 	{"a raise adds its losses to a meter's load", "root/state/losses.go", "l.PPM != 0 && limit >", "false && limit >"},
 	{"a reader waits for a feed that another read as dead", "operator/meter/feeds.go", " || now < f.heard", ""},
 	{"a hall's margin waits for the halls that it may cut", "operator/overview/draw.go", "s.Tie.Told.Lowering != 0", "false"},

@@ -145,3 +145,4 @@
 - [Writes that were answered with 202 floored all nodes](writes-answered-202-floor-all-nodes.md)
 - [A BMC's refusal could put its password into the log](bmc-quotes-its-password.md)
 - [A restarted agent quarantined a sound device that settles slowly](restart-quarantines-a-slow-settler.md)
+- [A BMC node that was just under its test's setting stayed there](small-raise-strands-a-test.md)

@@ -8,6 +8,8 @@
 
 **Fix.** A raise to a test's setting needs only a write in hand.
 
+**Still open under a ramp.** The ramp took a test's own step for a fall of the job, and its cut began the test anew. A node now keeps its setting through a step; only the script shows that. With it, two of four mock BMCs passed in 5 minutes, where none had. The others were trimmed every 20 s once their neighbours rose, which is not traced.
+
 **Cost.** One write.
 
-**Tests.** `TestADeviceWithABudgetGetsTheLastWattsOfItsTest`; scripts `dip-of-the-cap-strands-a-bmcs-test` and `test-under-a-ramp-holds-bmcs-down`.
+**Tests.** `TestADeviceWithABudgetGetsTheLastWattsOfItsTest`; script `dip-of-the-cap-strands-a-bmcs-test`. `test-under-a-ramp-holds-bmcs-down` is expected to fail.

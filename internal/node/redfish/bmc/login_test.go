@@ -39,9 +39,11 @@ func TestASharedBMCThatRefusesForAWhileIsTriedAgain(t *testing.T) {
 	for name, c := range map[string]struct {
 		silence, refusing time.Duration
 		refusals          int64
+		recovers          bool
 	}{
-		"it refuses two calls at once": {0, 2 * time.Second, 2},
-		"it refuses while it boots":    {time.Minute, 30 * time.Second, 1},
+		"it refuses two calls at once": {0, 2 * time.Second, 2, true},
+		"the password is changed":      {0, time.Hour, 3, false},
+		"it refuses while it boots":    {time.Minute, 30 * time.Second, 1, true},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			var refusals, refusesUntil atomic.Int64
@@ -79,7 +81,7 @@ func TestASharedBMCThatRefusesForAWhileIsTriedAgain(t *testing.T) {
 				nodes.Wait()
 				time.Sleep(2 * time.Second)
 			}
-			if err := get(); refusals.Load() != c.refusals || err != nil {
+			if err := get(); refusals.Load() != c.refusals || (err == nil) != c.recovers {
 				t.Errorf("%s: the password was refused %d times, and a call now gives %v", name, refusals.Load(), err)
 			}
 		})
