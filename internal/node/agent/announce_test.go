@@ -118,7 +118,7 @@ func TestAGuardsWordIsRepeatedToRestoredRoots(t *testing.T) {
 	if b.Receive(somewhere, &wire.Probe{Node: "n1", Echo: b.config.Run, Recorded: true}); b.announcement(false).Unrecorded {
 		t.Fatal("it is repeated though it is on record")
 	}
-	if b.Agent.fence.Epoch++; !b.announcement(false).Unrecorded {
+	if b.fence.Epoch++; !b.announcement(false).Unrecorded {
 		t.Error("it is not repeated in the next epoch")
 	}
 }
