@@ -45,9 +45,10 @@ type enclave struct {
 	questions  questions
 	summing    summing
 	lapses     lapses
-	unproven   uint64  // as in wire.Summary
-	doubted    int     // about how many nodes have such a cut
-	proving    bool    // as in wire.Offer
+	unproven   uint64 // as in wire.Summary
+	doubted    int    // about how many nodes have such a cut
+	proving    bool   // as in wire.Offer
+	checks     spotChecks
 	lossShare  float64 // of its recent grants
 
 	summary     wire.Summary // the last one sent
@@ -79,6 +80,7 @@ func (e *enclave) receiveOffer(now clock.Time, o *wire.Offer) {
 		e.queue(now)
 	}
 	e.ramp.band = o.Band
+	e.hearOfLowering(now, o.Lowering)
 	e.setRampRate(now, o.Ramp)
 	e.level, e.nodes, e.proving, e.tight, e.quick = o.Level, int(o.Nodes), o.Proving, o.Tight, o.Quick
 	e.loose = o.Loose

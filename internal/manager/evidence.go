@@ -133,7 +133,8 @@ func (n *member) aboveRange(now clock.Time) bool {
 	if n.JobRange.Max != 0 {
 		highest = min(highest, max(n.JobRange.Max, n.Floor))
 	}
-	return n.awaitedSensor(now) && n.evidence.above > highest
+	suspect := n.JobRange.Max != 0 && (n.check.setting != 0 || n.departing && !n.excused) // a dip may hide it under that
+	return n.awaitedSensor(now) && (n.evidence.above > highest || suspect)
 }
 
 // gatherEvidence brings the enclave's unproven up to date. While the root or a move waits for

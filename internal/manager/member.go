@@ -36,6 +36,7 @@ type member struct {
 
 	tallies nodeTallies
 	tried   triedRun
+	check   spotCheck
 	steps   testSteps
 }
 
@@ -77,6 +78,7 @@ func (n *member) receive(now clock.Time, from netip.AddrPort, r *wire.Report) {
 	n.followDelivery(now, r)
 	n.followLapse(now, r)
 	n.hearEvidence(now, r)
+	n.hearForSpotCheck(now, r)
 	if r.Acked != 0 {
 		n.followAck(now, r, heard)
 	}
