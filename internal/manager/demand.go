@@ -94,11 +94,6 @@ func (n *member) setStuck(stuck power.Watts) {
 }
 
 // share returns the headroom that the node is to have.
-func (n *member) share() power.Watts {
-	if n.check.setting != 0 { // no other node gets the difference, since it is soon wanted back
-		return min(n.seat.Share()+n.kept, max(n.check.setting-n.Floor, 0))
-	}
-	return n.seat.Share() + n.kept
-}
+func (n *member) share() power.Watts { return n.seat.Share() + n.kept }
 
 func (n *member) belowShare() bool { return n.lease.Offer() < n.target() }

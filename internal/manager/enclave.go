@@ -45,10 +45,9 @@ type enclave struct {
 	questions  questions
 	summing    summing
 	lapses     lapses
-	unproven   uint64 // as in wire.Summary
-	doubted    int    // about how many nodes have such a cut
-	proving    bool   // as in wire.Offer
-	checks     spotChecks
+	unproven   uint64  // as in wire.Summary
+	doubted    int     // about how many nodes have such a cut
+	proving    bool    // as in wire.Offer
 	lossShare  float64 // of its recent grants
 
 	summary     wire.Summary // the last one sent
@@ -80,7 +79,6 @@ func (e *enclave) receiveOffer(now clock.Time, o *wire.Offer) {
 		e.queue(now)
 	}
 	e.ramp.band = o.Band
-	e.hearOfLowering(now, o.Lowering)
 	e.setRampRate(now, o.Ramp)
 	e.level, e.nodes, e.proving, e.tight, e.quick = o.Level, int(o.Nodes), o.Proving, o.Tight, o.Quick
 	e.loose = o.Loose

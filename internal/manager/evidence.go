@@ -133,8 +133,7 @@ func (n *member) aboveRange(now clock.Time) bool {
 	if n.JobRange.Max != 0 {
 		highest = min(highest, max(n.JobRange.Max, n.Floor))
 	}
-	suspect := n.JobRange.Max != 0 && (n.check.setting != 0 || n.departing && !n.excused) // a dip may hide it under that
-	return n.awaitedSensor(now) && (n.evidence.above > highest || suspect)
+	return n.awaitedSensor(now) && n.evidence.above > highest
 }
 
 // gatherEvidence brings the enclave's unproven up to date. While the root or a move waits for

@@ -36,7 +36,6 @@ type member struct {
 
 	tallies nodeTallies
 	tried   triedRun
-	check   spotCheck
 	steps   testSteps
 }
 
@@ -78,7 +77,6 @@ func (n *member) receive(now clock.Time, from netip.AddrPort, r *wire.Report) {
 	n.followDelivery(now, r)
 	n.followLapse(now, r)
 	n.hearEvidence(now, r)
-	n.hearForSpotCheck(now, r)
 	if r.Acked != 0 {
 		n.followAck(now, r, heard)
 	}

@@ -200,7 +200,6 @@ func (e *enclave) leftToLapse(now clock.Time, l *limit) (watts power.Watts) {
 	}
 	for _, n := range l.members {
 		if !n.sharing && n.Hold == 0 {
-			n.beginSpotCheck(now)
 			watts += max(n.stuck-n.lease.Offer(), 0)
 		}
 	}

@@ -138,9 +138,6 @@ func (e *enclave) admit(n *member, m wire.Member) {
 func (e *enclave) dismiss(now clock.Time, n *member) {
 	n.followReserve(now, &wire.Member{})
 	n.lease.Dismiss()
-	if n.check.setting != 0 {
-		e.checks.open--
-	}
 	n.tallies.dismissed = true
 	n.setWorth(0)
 	e.manager.forget(n)

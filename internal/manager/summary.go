@@ -45,7 +45,6 @@ func (e *enclave) summarize(now clock.Time) {
 		e.reportPaces()
 		e.reportJobParts(now)
 		e.gatherEvidence(now)
-		e.awaitSpotChecks(now)
 	}
 	e.sumStuckWithin()
 	uses := last.Uses[:0]

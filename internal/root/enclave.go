@@ -30,7 +30,6 @@ type enclave struct {
 	floorSum       floorSum
 	placed         *placement.Enclave
 	readingsWanted clock.Time // when the leader itself last needed new readings; 0 for never
-	loweredUntil   clock.Time // see lowerings.go
 	tenure         tenure
 	savedHall      *state.Hall // as after the last entry, and safe to read while the state is lent out
 	lendsFrom      power.Watts // likewise, the state's LendsFrom
@@ -161,7 +160,7 @@ func (e *enclave) serve(now clock.Time) clock.Time {
 	if !t.addr.IsValid() {
 		return clock.Never
 	}
-	if why := max(e.lease.Due(now), e.adviceDue(now)); why != offers.NotDue && !e.lease.Withheld(now, e.wiringWaits(now)) {
+	if why := max(e.lease.Due(now), e.adviceDue()); why != offers.NotDue && !e.lease.Withheld(now, e.wiringWaits(now)) {
 		e.sendOffer(now, why)
 	}
 	if e.Hall != nil || e.lease.Undeclared() {
@@ -171,11 +170,11 @@ func (e *enclave) serve(now clock.Time) clock.Time {
 }
 
 // adviceDue returns the reason for an offer that lies outside the lease.
-func (e *enclave) adviceDue(now clock.Time) offers.Reason {
+func (e *enclave) adviceDue() offers.Reason {
 	switch t := &e.tenure; {
 	case t.offer.Ramp != e.leader.rampPerNode():
 		return offers.News
-	case t.evidence.waits() && !t.offer.Proving, e.underLowering(now) && !t.offer.Lowering:
+	case t.evidence.waits() && !t.offer.Proving:
 		return offers.Repeat
 	}
 	return offers.NotDue
@@ -185,7 +184,7 @@ func (e *enclave) sendOffer(now clock.Time, why offers.Reason) {
 	l, t := e.leader, &e.tenure
 	t.offer = e.lease.Send(now, t.addr, why, wire.Offer{
 		Inspect: e.inspect(now), Proving: t.evidence.waits(), Tight: l.cap.tight, Quick: l.cap.someQuick, Loose: l.isLoose(), FloorsCounted: e.countedNow().Roster,
-		Ramp: l.rampPerNode(), Band: l.ramp.band.perNode, Ramping: l.ramp.binds, Allowance: l.allowanceToKeep(), Lowering: e.underLowering(now), Nodes: uint32(l.state.NodeCount()),
+		Ramp: l.rampPerNode(), Band: l.ramp.band.perNode, Ramping: l.ramp.binds, Allowance: l.allowanceToKeep(), Nodes: uint32(l.state.NodeCount()),
 	})
 	e.sendPaces(now)
 	t.offered = cmp.Or(t.offered, now)

@@ -70,7 +70,6 @@ type leader struct {
 	dirty     bool       // a rebalance is needed
 	news      bool       // there may be something to send or to propose
 	inspected clock.Time // until when operators want readings
-	lowered   uint64     // the newest revision that noteLowerings has seen
 	watched   clock.Time // when readings of overdrawn nodes were last asked for
 }
 
@@ -260,7 +259,6 @@ func (l *leader) step(now clock.Time) clock.Time {
 		}
 		return min(next, l.bills.step(now, l))
 	}
-	l.noteLowerings(now)
 	l.watchOverdrawn(now)
 	if l.dirty {
 		l.due = min(l.due, l.passed.Add(coalesce))

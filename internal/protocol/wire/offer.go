@@ -20,7 +20,6 @@ type Offer struct {
 	Level     water.Level
 	Inspect   bool // answer with Readings
 	Proving   bool // a change waits for Summary.Unproven to rise
-	Lowering  bool // an operator has just lowered a limit over these nodes, so those in a dip are to be tested
 	Ramping   bool // the ramp holds nodes under their wants
 	Scarce    bool // a few throttled nodes pay for all that the others leave unused under the cap
 	Tight     bool // they do so under a cap that is hardly above the floors
@@ -56,7 +55,7 @@ func (m *Offer) fields(c *codec) {
 	c.watts(&m.Held)
 	m.Confirmed.fields(c)
 	c.level(&m.Level)
-	c.flags(&m.Inspect, &m.Ramping, &m.Proving, &m.Scarce, &m.Tight, &m.Holds, &m.Quick, &m.Short, &m.Loose, &m.Pressed, &m.Lowering)
+	c.flags(&m.Inspect, &m.Ramping, &m.Proving, &m.Scarce, &m.Tight, &m.Holds, &m.Quick, &m.Short, &m.Loose, &m.Pressed)
 	number(c, &m.Wired)
 	number(c, &m.First)
 	number(c, &m.Total)
