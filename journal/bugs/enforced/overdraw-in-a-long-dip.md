@@ -20,4 +20,10 @@
 
 **Later.** This became a stated assumption, with [the two histories](../../quarantine.md#a-lowering-in-a-dip) and `node test`.
 
+**Tried again,** in the commit "Try the spot check again, on quick devices only". It checks only devices that settle within 500 ms, and never deepens a check. Both scripts then passed, in one run each. It was taken out again:
+
+- It leaves out `gpu`, `bmc` and `redfish`, and so every real node with GPUs.
+- A stuck device still passed a lower `--max` in three of that case's four tests.
+- A lowering with room for a sound job cut its draw by 4 to 8%, which `TestALoweringWithRoomForAJobCutsNoneOfItsDraw` forbids. The work that this costs a parallel job was not measured.
+
 **Tests.** Scripts `overdraw-in-a-long-dip` and `takeover-skips-spot-check`, which are expected to fail.
