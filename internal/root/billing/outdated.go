@@ -168,7 +168,7 @@ func (b *Book) datedPlaces(r *Run) regions {
 
 // doubtCut is for a run from a month's end that a list has lacked. Its job may have ended at any time since the list before, and so within the kept record of the earlier piece.
 func (b *Book) doubtCut(r *Run) {
-	if r.paidUntil() >= r.From || !IsMonthsEnd(r.Started) {
+	if !r.EndGuessed || !r.Revival.Unlisted || !IsMonthsEnd(r.Started) || r.From <= r.paidUntil() && r.paidUntil() != Forever {
 		return
 	}
 	for _, piece := range b.byID[r.ID] {

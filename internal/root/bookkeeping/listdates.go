@@ -200,7 +200,13 @@ func (d *listDater) applyUndatedEnd(t *timeline, run *Job, began int64) {
 	if next := d.Cluster.Job(run.ID); next != nil && !next.Owner.MayBe(run.Owner) && d.Last.At < t.startOf(run) {
 		return // only notices have dated this run, so the other job's start ends it as its notice would have
 	}
-	known := max(d.lastKnown(run.ID), t.startOf(run))
+	started := t.startOf(run)
+	for _, piece := range slices.Backward(t.booked) {
+		if piece.Until == started && t.isCut(started) { // which shows nothing of whether it still ran
+			started = piece.From
+		}
+	}
+	known := max(d.lastKnown(run.ID), started)
 	if booked := d.Book.Find(run.Key); booked != nil && booked.Listed.Until != 0 { // a file knows of a list that a recovery lost
 		known = max(known, d.Book.DateOf(booked.Listed.Until))
 	}

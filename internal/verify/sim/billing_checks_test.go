@@ -42,7 +42,7 @@ func (b *billingRun) checkSharing() {
 // undatedEnd returns the time in which nobody knows whether a job ran, if a list has ended its run with no date. All of that must be a gap.
 func (b *billingRun) undatedEnd(r billing.Record) billing.Period {
 	for _, p := range b.undated[r.ID] {
-		if p.Until == r.Ended {
+		if p.Until == r.Ended || billing.IsMonthsEnd(r.Ended) && p.From < r.Ended && r.Ended < p.Until {
 			return p
 		}
 	}

@@ -6,4 +6,6 @@
 
 **Fix.** A run of up to a year is cut at each. A longer one is still cut once.
 
+**Also.** A list that ended a job with no date, just after a month's end, made a gap only from that cut on. The first month was billed past the true end (seed 981002214). The gap now begins at the list before.
+
 **Test.** `TestARunIsCutAtEachMonthsEndThatNoRootSaw`.
