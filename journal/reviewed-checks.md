@@ -30,7 +30,7 @@ Each review read the changed tests, checkers and promises of one area against 7d
 | The meters' manual asks for a restart of the readers after a small repair | Weaker than "all returns to normal once the meter is well" | A known issue |
 | About 50 scripts stop a manager with SIGTERM, which is now a handover if another is up | They no longer play a death | Mended: the eight scripts in which another manager is up and a death is meant now use `crash`, and are right |
 | `TestAHigherFloorIsNotEnforcedUntilTheSensorsConfirmItsRoom` waits apart for the longer test of the device. `TestAMaximumThatEqualsTheFloorWaitsForTheSensor` needs `node clear` | The first has a looser deadline. The second no longer has the maximum enforced by itself once the device is mended. Both still assert that nothing is enforced early | The first has its old deadline again, plus the time of the test's two new steps |
-| With shares, the bills' seeds accept a bill that is all gap. Their excuse for a restore covers whole bills, and shared time may be billed at 0 J | Weaker | Partly mended: with no restore, gaps must again be under 2%, and jobs in the backup are not excused. The rest is open |
+| With shares, the bills' seeds accept a bill that is all gap. Their excuse for a restore covers whole bills, and shared time may be billed at 0 J | Weaker | Mended: gaps must be under 2% beside the time that a restore lost, and no job is excused. A job whose agent stopped may still be all gap |
 | No test of package `billing` runs format 6, and `TestARunThatKeepsChanging` changes every 10 s, and no longer 2 | Less is covered | Mended. None runs format 5 |
 | After a connector's outage, the next job on a node can have a gap, where a sharer used to pay | Weaker for that job | A recorded cost |
 

@@ -27,7 +27,7 @@ None of these has a script. They come from the authors of the fixes, and from in
 
 | Suspicion | Evidence |
 |---|---|
-| `shrunk-at-once-pays-until-list` once failed on a busy host | Not traced |
+| `shrunk-at-once-pays-until-list` once failed on a busy host, and `bill-bit-flip` once | Not traced. They were then right once, and 14 times |
 | A new Kubernetes connector with no replay misses a pod that both began and went unseen | Read |
 
 ## Lost work, and access

@@ -175,6 +175,7 @@ func (b *Book) doubtCut(r *Run) {
 		if piece.CopiedAt != 0 && piece.Ended == r.Started && piece.From < r.From && !piece.EndGuessed && piece.Revival.Doubted {
 			piece.EndGuessed, piece.Revival.Cleared, piece.Revival.Unlisted = true, piece.Until, false
 			b.mark(piece, &piece.Outdated.Over, Region{piece.lastNodes(), Period{r.paidUntil(), piece.Until}})
+			b.note(piece)
 		}
 	}
 }
