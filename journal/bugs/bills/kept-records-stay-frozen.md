@@ -35,8 +35,8 @@ An independent test of that change, by a model, and seeds in which the scheduler
 
 **Left.** The book reopens about 30,000 records; `many-kept-records-hide-a-dated-job` has 14,000. A crash within 3 s of a recount can keep a copy with the old shares.
 A start that the book had cut short stays up to 1.5 s late if another restore comes before its correction (seed 981000890).
-In seed 981002234 a job shares 0.2 s with a neighbour that it never had, which is not traced. In 981002762 a kept record's gap stands beside a fuller record, since a gap in the lost time may be a guest's.
+In seed 981002234 a job shares 0.2 s with a neighbour that it never had, which is not traced. In 981002762 a kept record's gap stands beside a fuller record, since a gap in the lost time may be a guest's. In 981002966 an end notice is lost before any list, and no date comes, so the job pays until the month's end cut it.
 
-**Sweeps.** Of 200 seeds with a restore from 980000110, 12 failed before, with the old excuses. Near the end, 4 of 366 from 981002000 failed, and two of those were then mended. All 204 seeds of every kind from 981004000 pass. No sweep of 10,000 was run.
+**Sweeps.** Of 200 seeds with a restore from 980000110, 12 failed before, with the old excuses. Near the end, 4 of 366 from 981002000 failed, and one of those was then mended. All 204 seeds of every kind from 981004000 pass. No sweep of 10,000 was run.
 
 **Tests.** Those in `billing/outdated_test.go`, and seeds 980000070, 106, 558 and 731.
