@@ -14,8 +14,7 @@ import (
 
 func TestRampSeeds(t *testing.T) {
 	t.Parallel()
-	offsets := []uint64{239, 561, 775, 1380, 2540, 2833, 5208, 6768, 8483, 9125, 9600, 10413, 10452, 10832, 10886, 12786, 12825, 18286} // these once failed
-	offsets = append(offsets, FirstRestlessSeed-FirstRampSeed+117, FirstRestlessSeed-FirstRampSeed+455, 691, 1274)
+	offsets := []uint64{239, 561, 691, 775, 1274, 1380, 2540, 2833, 5208, 6768, 8483, 9125, 9600, 10413, 10452, 10832, 10886, 12786, 12825, 18286} // these once failed
 	for offset := range uint64(20) {
 		offsets = append(offsets, offset, FirstBandSeed-FirstRampSeed+offset, FirstRestlessSeed-FirstRampSeed+offset)
 	}
@@ -288,5 +287,14 @@ func TestUnderARampASlowHandoverLeavesOnlyThePassingWattsUndrawnForOneWrite(t *t
 	}
 	if short > s.genesis.Device.Write*3/2 {
 		t.Errorf("the draw was short for %v", short)
+	}
+}
+
+func TestARampFollowsTheDrawOfNodesThatNeverStopMoving(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{FirstRestlessSeed + 117, FirstRestlessSeed + 455} {
+		if failure := Run(seed, Trace{}); failure != nil {
+			t.Errorf("go run ./cmd/simulate replay %d: %v", seed, failure)
+		}
 	}
 }

@@ -18,4 +18,4 @@
 
 **Cost.** Under ceaseless moves, watts that go undrawn for 15 s on `bmc` come back only at the rate.
 
-**Test.** `TestRampSeeds` plays two of the seven, and two of the five.
+**Tests.** `TestARampFollowsTheDrawOfNodesThatNeverStopMoving` plays two of the seven, and `TestRampSeeds` two of the five. An enclave whose silent nodes have holds counts at all that it holds.
