@@ -106,7 +106,7 @@ func (c *checker) committed(command state.Command, result state.Result) {
 		c.fail("cap_change", "the cap is %d W under a feed of %d W", s.Cap, c.feed)
 	}
 	for _, l := range c.limits {
-		c.checkFloorsFit(l, request != nil && !c.leavesOverGuesses(request))
+		c.checkFloorsFit(l, request)
 		c.checkLastingFloorsFit(l, request != nil)
 		c.follow(l)
 	}

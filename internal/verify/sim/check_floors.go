@@ -177,20 +177,27 @@ func (l *watchedLimit) lowered(s *state.State) (watts power.Watts) {
 	return watts
 }
 
-// leavesOverGuesses reports whether a forced leaving meets reserves that are a recovery's guesses. The cap must go to the base all the same.
-func (c *checker) leavesOverGuesses(r *state.Request) bool {
-	guessed := func(name string) bool { return c.state.Node(name).Unheard() && c.state.Node(name).Guessed }
-	return r.Kind == state.LeaveSite && r.Force && slices.ContainsFunc(c.state.NodeNames(), guessed)
+// guessesLeftOver returns what a recovery's guesses reserve above the floors, if a request forces a leaving. The cap must go to the base all the same.
+func (c *checker) guessesLeftOver(l *watchedLimit, r *state.Request) (guessed power.Watts) {
+	if l != c.theCap() || r.Kind != state.LeaveSite || !r.Force {
+		return 0
+	}
+	for _, name := range c.state.NodeNames() {
+		if n := c.state.Node(name); n.Unheard() && n.Guessed {
+			guessed += max(n.Reserved-n.TargetFloor(), 0)
+		}
+	}
+	return guessed
 }
 
-// checkFloorsFit is called after each entry. asked says that it was a request that took effect.
-func (c *checker) checkFloorsFit(l *watchedLimit, asked bool) {
+// checkFloorsFit is called after each entry. r is its request, if that took effect.
+func (c *checker) checkFloorsFit(l *watchedLimit, r *state.Request) {
 	s := c.state
 	needed, reserved := l.need(s)
 	if shown := l.ledger(s).floors; reserved != shown {
 		c.fail("cap", "under %s, the ledger shows floors of %d W, but they sum to %d W", l, shown, reserved)
 	}
-	tightened := asked && (l.setAnew(s.Revision) || needed > l.needed)
+	tightened := r != nil && (l.setAnew(s.Revision) || needed > l.needed)
 	floorsKnown := !s.Recovering && !s.CapUnnamed()
 	lowered := l.lowered(s)
 	freed := max(lowered-l.beingLowered, 0)                       // by this entry, whose raises wait for that room
@@ -198,7 +205,7 @@ func (c *checker) checkFloorsFit(l *watchedLimit, asked bool) {
 		freed = lowered
 	}
 	l.levelling = lowered > 0 && needed > l.limit
-	if tightened && floorsKnown && needed-freed > l.limit {
+	if tightened && floorsKnown && needed-freed-c.guessesLeftOver(l, r) > l.limit {
 		c.fail("cap_change", "a change was saved after which floors of %d W do not fit %s, %d W", needed, l, l.limit)
 	}
 	l.floors, l.needed, l.beingLowered = reserved, needed, lowered

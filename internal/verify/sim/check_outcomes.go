@@ -129,7 +129,7 @@ func (l *watchedLimit) lasting(s *state.State) (asked, found power.Watts) {
 	return asked, found
 }
 
-// checkLastingFloorsFit holds in a recovery too, and whatever was reserved before. byRequest is checkFloorsFit's asked.
+// checkLastingFloorsFit holds in a recovery too, and whatever was reserved before. byRequest says that the entry was a request that took effect.
 func (c *checker) checkLastingFloorsFit(l *watchedLimit, byRequest bool) {
 	asked, found := l.lasting(c.state)
 	tightened := byRequest && (l.setAnew(c.state.Revision) || asked > l.asked)

@@ -386,13 +386,16 @@ func TestASiteIsInForceOnceAHallHasTakenItsLoadOffItsOwnNodes(t *testing.T) {
 }
 
 func TestASiteOfTheLastFormatTellsOfRoomOnlyOnceTheSensorsShowIt(t *testing.T) {
-	s := newSiteScript(t, "bmc", 0, func(s *siteScript) { s.upgradedAt = clock.Never })
-	reading := s.read(s.east, hallSpare+500)
-	s.until("the site's ledger fits", func() bool { return s.log.state.Schedule.Loaded > 0 && s.log.state.Holds(s.log.state.Ceiling()) })
-	fall := s.log.state.LastFall()
-	s.until("the load is enforced", func() bool { return s.east.log.state.Enforced(reading) })
-	if s.log.state.Confirmed() < fall || s.log.state.Format() != state.Released {
-		t.Fatal("the other hall's sensors have not shown its cut, or the site was upgraded")
+	s := newSiteScript(t, "ideal", 0, func(s *siteScript) { s.upgradedAt = clock.Never })
+	s.enforceLoad(s.east, hallSpare+500)
+	s.enforceLoad(s.east, 0)
+	s.reach(siteCap/2, siteCap/2)
+	s.wait(time.Second)
+	for _, n := range s.west.world.nodes[:4] {
+		s.west.disobey(n)
+	}
+	if s.isEnforcedIn(s.east, s.read(s.east, hallSpare+500)) || s.log.state.Format() != state.Released {
+		t.Fatal("it is called enforced, or the site was upgraded")
 	}
 }
 
