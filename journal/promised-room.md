@@ -32,3 +32,7 @@ A promise now lasts as long as its limit, which also took less code.
 - Other nodes in an enclave with a hold are cut with it, until the limit starts, and under a daily limit all day. If every enclave has one, the whole machine may sit near its floors. `later_limit_binds` says so, and how to end it.
 - Under a circuit's limit, the watts that this frees go to nobody else.
 - Nodes that hung before the load rose cannot be cut. That load stays pending, as it would under a present cap.
+
+## Checks
+
+`faults/halls/storm.py` ran seeds 1000 and 1001 for 150 s each, with loads in the halls, and its judge found nothing. That was before the last two changes to halls' holds and to reserves.

@@ -164,6 +164,9 @@ func (e *Enclave) hearUse(s *wire.Summary, n *Line, use *wire.Use) (freed power.
 	if n.beingMeasured() {
 		n.account.Lower(use.Holding)
 	}
+	if n.leavesOutReserve(s) {
+		return 0
+	}
 	held := n.Held()
 	if s.Leader == e.books.fence { // each leader numbers its offers from 1
 		n.account.Ack(s.Seen, use.Holding)

@@ -19,8 +19,9 @@ type lineReserve struct {
 	state.Reserve
 	aside power.Watts // the most that the line's nodes may draw, as far as that is more than it holds
 
-	offered uint64      // the first of the offers in a row that have room for it; 0 if the last had none
-	holding power.Watts // by the last summary that told of the line, if that knew of the reserve and of such an offer; otherwise 0
+	mayLapse bool        // the state makes it Unkept once an offer has no room for it
+	offered  uint64      // the first of the offers in a row that have room for it; 0 if the last had none
+	holding  power.Watts // by the last summary that told of the line, if that knew of the reserve and of such an offer; otherwise 0
 }
 
 // send takes in an offer.
@@ -38,6 +39,12 @@ func (e *Enclave) hearReserve(s *wire.Summary, n *Line, use *wire.Use) {
 	if r.holding = 0; s.Roster >= e.saved.Wired && s.Leader == e.books.fence && 0 < r.offered && r.offered <= s.Seen {
 		r.holding = use.Holding
 	}
+}
+
+// leavesOutReserve reports whether a summary answers an offer that had no room for a reserve, which the log still takes to be inside the line.
+func (n *Line) leavesOutReserve(s *wire.Summary) bool {
+	r := &n.reserve
+	return r.Watts > 0 && r.Unkept == 0 && r.mayLapse && (r.offered == 0 || s.Seen < r.offered)
 }
 
 // Reserve returns what the line must keep for devices in quarantine.
@@ -62,6 +69,7 @@ func (b *Books) FollowReserves() {
 				r.Watts = e.saved.Hall.Untested()
 			}
 			n.followReserve(r)
+			n.reserve.mayLapse = e.saved.Hall == nil && b.state.Format() >= state.Format7
 		}
 	}
 }

@@ -135,7 +135,7 @@ func (s *State) followReserves() {
 // mayLoseKept reports whether followKept has anything to do, though no node has changed.
 func (s *State) mayLoseKept(reserves map[*Line]Reserve) bool {
 	for l, r := range reserves {
-		if r.Unkept < r.Watts && l.Held < r.Watts {
+		if r.Unkept < r.Watts && l.Offer < r.Watts {
 			return true
 		}
 	}
@@ -145,13 +145,13 @@ func (s *State) mayLoseKept(reserves map[*Line]Reserve) bool {
 	})
 }
 
-// followKept stops counting a reserve as part of a lease that may lack it.
+// followKept stops counting a reserve as part of a lease that may lack it. A manager keeps only as much of it as it is offered.
 func (s *State) followKept(reserves map[*Line]Reserve) {
 	for _, n := range s.onTrial { // in any order
 		s.takeReserveBack(n, n.Kept-n.counted.untested)
 		e := s.Enclave(n.Enclave)
 		for _, l := range s.linesOf(n) {
-			if l.Held < reserves[l].Watts || e.Manager.Manager == 0 && n.Hold() == 0 { // a vacant enclave holds only what its nodes with holds may have
+			if l.Offer < reserves[l].Watts || e.Manager.Manager == 0 && n.Hold() == 0 { // a vacant enclave holds only what its nodes with holds may have
 				s.setKept(n, 0)
 			}
 		}

@@ -11,4 +11,4 @@
 **Test.** `TestALateSummaryUndoesNoLeavingAtTheSitesNextLeader`.
 
 **Seed 120000030163 was the checker's mistake.** A forced leaving lowered a restored hall's cap to its base, under floors that were a recovery's guesses. The site reserves only the base, so no higher cap would do, and the leaving is not called enforced until the guesses have gone.
-The check now leaves those guesses out for that one request. `TestAForcedLeavingOverGuessedFloorsKeepsToTheBaseAndWaits` plays it.
+The check now leaves the guessed watts out for that one request. `TestAForcedLeavingOverGuessedFloorsKeepsToTheBaseAndWaits` plays it.

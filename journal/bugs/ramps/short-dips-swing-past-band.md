@@ -20,4 +20,6 @@ The script passed. But the rule also cuts jobs whose dips are shallow and about 
 **Not tried.** Only a change of the setting tells the two jobs apart. A dip lacks its length times its depth, so the same dip under two settings gives its length.
 The watts of such a trial would have to stay on the ramp until the next dip.
 
+The readings also hold a weaker clue. A dip of half a window lowers two of them only half of the time, and one of a whole window nearly always. That needs about ten dips, and tells nothing of a job that is in step with its sensor.
+
 **Test.** `faults/ramps/short-dips-swing-past-band.sh`, which is expected to fail.
