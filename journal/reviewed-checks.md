@@ -13,7 +13,7 @@ Each review read the changed tests, checkers and promises of one area against 7d
 | `rolled-back-founders-overwrite-nothing` says `confirm` before its last look | As strict: the settings must still never pass the saved cap, which must be back in the end | Proposed by a model that had written neither the script nor the rule that such roots wait |
 | `TestEveryEventIsPlayedAndRecorded` has five roots | Slightly weaker: that an old disk catches up is now judged only on a punctual host | [Three could rightly fail](bugs/lab/test-loses-two-disks-of-three.md) |
 | A node that hides its `settle` is marked as faulty in `registered_test.go` | As strict on the cap, where both mutations are caught. Weaker on `reuse`: one test now needs an operator's clearing | Mended: it hid [a bug](bugs/machines/restart-quarantines-a-slow-settler.md) |
-| With `HOW=load`, `later-limit-loses-its-room-for-holds` judges the load's change | Weaker there, and stricter on refusals | `load-passes-an-enforced-later-limit` keeps the old check, and fails |
+| With `HOW=load`, `later-limit-loses-its-room-for-holds` judges the load's change | Weaker there, and stricter on refusals | Mended, with [the bug](bugs/enforced/later-limit-loses-room-to-loads-and-halls.md) |
 | `rehearsal-takes-a-cut-off-agent` and `-hall` give `--rehearse` once `restore` asks for it | An easier case. They prove that the operator is asked. One who answers `--live` for a practice still gets the old cap leased | The first now checks that the rehearsal runs |
 | The promises no longer assume that a removed root's data is deleted | Stronger than the product: three scripts broke it | Those are fixed. What is left is a known issue |
 | `state/sessions_test.go` runs only the newest format | It no longer covers the rule of format 6 | Mended |
@@ -21,7 +21,7 @@ Each review read the changed tests, checkers and promises of one area against 7d
 | `checkRoomAtWorst` skipped every new or replaced circuit | Weaker than its first form | Mended |
 | `cannotBeTested` takes the product's own `BaseRoom` | A credit that is wrongly low excuses itself | Accepted |
 | A restored site's ledger is excused all of a hall's `Held`; a hall that joins again is excused its former loan; a regrouping has a move's time | Slightly weaker, and bounded | Accepted |
-| `check_site_loads.go` gives no deadline to a hall whose meter reads every second, and adds up settings only | New, but blind to those | Open |
+| `check_site_loads.go` gives no deadline to a hall whose meter reads every second, and adds up settings only | New, but blind to those | Mended. It adds up bounds, and excuses only what a base could not pay of a higher reading |
 | A test of a device waits while a job's minimum is above the floor | A weaker promise, which the step down needs | A recorded cost |
 | No test of an agent passes a quarantine with a dead sensor, and `checkReserves` skips seeds with holds | Less is covered | Both are covered again |
 | The only test of the guard's `Slack` went with the field | That hid `new-guard-passes-idle-parts-to-an-old-agent` | See that script |

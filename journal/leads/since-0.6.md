@@ -7,10 +7,6 @@ None of these has a script. They come from the authors of the fixes, and from in
 | Suspicion | Evidence |
 |---|---|
 | With "idle quarantines" forced on, mixed seed 100000000129 once passed a restored site's cap by 237 W | It no longer fails, and was not traced. The reserve's check leaves out sites and named limits |
-| Moves with no pause of half a second can hide a fall of the wants from a ramp | Read |
-| A site that is still at format 6 tells a hall of room without waiting for the sensors | Read |
-| An election in a hall of 0.6.0 while the site lends what that hall pays for; a site's meter that is added or removed while a hall is cut off; credits that move on slow devices | Not tried |
-| Ramp seeds 2200000000429 and 2200000000605 rise by about 1 kW. 2000000010438 and 2000000012825 lose as much, and the first of those passed on 0.6.0 | 2 of 800, and 2 of 4,000 |
 | Seed 140825012003 passes a ramped limit by 18 W on `keep` nodes, and 100825094149 has late duplicates. Their checks may be wrong | On 0.6.0; both now draw other stories |
 | A node's highest setting may be noted only at its first heartbeat | Read, and not found again |
 
@@ -20,7 +16,7 @@ None of these has a script. They come from the authors of the fixes, and from in
 |---|---|
 | After an agent's restart, one BMC with a failed sensor keeps a raise of all nodes' floors pending | Seen, on 0.6.0 too |
 | A caught CPU with a raised floor, or an agent of 0.6.0 under a new guard, may never leave its quarantine | Read |
-| A hall's base, a stale `Told.Counts` or a mistyped `--max` may refuse `node on` for good | Read |
+| A mistyped `--max` on a node behind a BMC may refuse its `node on` until its machine has been heard | Read |
 | `node add` is refused if the leader cannot read its cluster file | Read |
 
 ## Bills
