@@ -50,6 +50,9 @@ type demand struct {
 // note takes in a beat. A guess is up to a step above the job's bound.
 func (d *demand) note(v *view, margin, step float32) {
 	s := sample{v.draw + margin, ramp(v.held, toward(unknownFrom, knownFrom, d.known), toward(unknownWidth, knownWidth, d.known))}
+	if v.straggles() && len(d.samples) < lastingFall { // a new job's free readings were of nodes that waited
+		d.known = 0
+	}
 	all := ramp(v.held, wholly, 1-wholly)
 	step *= 1 - knownDoubt*d.known*(1-all)
 	if d.drift.creeps(v, d.known) {

@@ -43,7 +43,7 @@ const (
 	lastCut, lastIdleCut = 0.06, 0.4
 	// A cut that leaves no write for another takes this much more of a node that is short anyway, for raises that are asked for a moment later.
 	lastSlack = 0.01
-	// A node is cut only if it could be raised again this soon, or if it has so much too much.
+	// A node is cut only if it could be raised again this soon, or if its job has so much too much.
 	refill, glut = 12 * time.Second, 0.15
 )
 
@@ -118,7 +118,7 @@ func (n *Node) IsCrumb(now clock.Time, to power.Watts) bool {
 // The wait lets the largest cuts go first, and the others only if watts are still short.
 func (n *Node) Cut(now clock.Time) (watts power.Watts, wait time.Duration) {
 	t, size := &n.job.terms, n.part(n.Setting)-n.part(n.Share)
-	if n.Share >= n.Setting || n.Budget.wealth(now) < 1 || size < glut && !n.Budget.Affords(now.Add(refill), 2) {
+	if n.Share >= n.Setting || n.Budget.wealth(now) < 1 || (size < glut || n.job.idles) && !n.Budget.Affords(now.Add(refill), 2) {
 		return 0, 0
 	}
 	worth := (size + evening*clamp(n.ahead(), 0, size)) / alone

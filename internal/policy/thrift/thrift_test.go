@@ -299,3 +299,13 @@ func TestAForcedCutTakesMoreAsTheBudgetEmpties(t *testing.T) {
 		t.Errorf("it takes %v with five writes in hand, and %v with one", rich, poor)
 	}
 }
+
+// The first nodes to be read are those with high settings, which wait for one that is read later.
+func TestANewJobsWaitsShowNoNeedOnceItsStragglerIsSeen(t *testing.T) {
+	d := demand{before: prior, high: prior}
+	d.note(&view{nodes: 29, draw: 0.38, bound: 0.47, lowest: 1}, leastMargin, 0.39)
+	d.note(&view{nodes: 29, draw: 0.31, bound: 0.36, held: 0.6, lowest: 0.21}, leastMargin, 0.5)
+	if d.high < 0.8 {
+		t.Errorf("it is guessed to need %.2f", d.high)
+	}
+}
