@@ -93,6 +93,7 @@ Twelve fresh seeds (29310 to 29313, 29320 to 29323 and 29330 to 29333) were play
 | Mean `misplaced_pct` | 10.3 | 10.6 |
 
 No node fell, and no other promise broke. So the starved host explains the lost leases of the first runs, and not `reuse`.
+In two simulated campuses of 2,560 nodes, all three breaks were of small parallel jobs on `redfish` in several enclaves. [One cause](bugs/sharing/redfish-early-waits-pass-for-a-need.md) has been fixed since.
 
 ## The audit
 

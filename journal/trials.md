@@ -60,6 +60,7 @@ Ten new seeds of `lockstep-day`, from 770001, lost 4.55 to 5.90% of their work. 
 Trying them in every cycle did not help: 1 of 100 such files broke, against none ("Try nodes with no job in every cycle, and with a looser test of stillness"). A verdict that is shared by all nodes with no job, through the root, was not tried.
 
 **Noise.** The mean draw of eight noisy nodes varies by about 1% of their range, which is half of what a first raise gains (`hidden-rise-is-found-late`).
+Of that script's 64 runs, 3 break `reuse`. With a raise that is 1.8 times as large 1 does. With half as much of it to be drawn, or a looser test of stillness, 2 do, and with more left unused 3. None ends the breaks, so none was kept, and their costs were not measured.
 
 **Work lost on `lockstep-day` did not fall.** On eight days of 1,920 nodes, the jobs drew 98.2% of their ideal energy, and `low` jobs 94.7%. Jobs with 0.5% noise lost 3.2% of their work, and those with 4% lost 6.2%,
 since due work assumes shares that follow each node's noise at once.

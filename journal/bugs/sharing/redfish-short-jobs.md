@@ -8,4 +8,4 @@ A low job was owed over 4% of the cap for over 10 s, in 4 of 6 simulated runs. I
 
 **Test.** `TestAStreamOfShortLightJobsGivesUpItsUnusedWatts`, and `redfish-short-jobs-keep-unused-watts`.
 
-**What is left.** One of the six runs still breaks `reuse`. The script has the first three.
+**What is left.** Two of eight runs still break `reuse`. The script has the first three, which hold.
