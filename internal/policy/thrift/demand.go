@@ -22,7 +22,7 @@ const (
 
 	// A rise or a fall is lasting after so many beats. Less chases phases that are over before the watts land, and more is too late for `reuse`.
 	lastingRise, lastingFall = 5, 6
-	// A job whose need varies by over varies will most likely fall again, so it gets risenShort less than a rise calls for. `reuse` allows a job that.
+	// A job whose need varies, and has fallen, by over varies will most likely fall again, so it gets risenShort less than a rise calls for. `reuse` allows a job that.
 	varies, risenShort = 0.05, 0.15
 	// So many samples are remembered. Each counts fade less than the next, and what was expected of the job counts as beforeBeats.
 	remembered, fade, beforeBeats = 48, 0.05, 2.5
@@ -55,9 +55,6 @@ func (d *demand) note(v *view, margin, step float32) {
 	}
 	all := ramp(v.held, wholly, 1-wholly)
 	step *= 1 - knownDoubt*d.known*(1-all)
-	if d.drift.creeps(v, d.known) {
-		step = min(step, creepStep)
-	}
 	s.level += d.drift.ahead(v) * is(s.hunger < 0.5)
 	guess, dips := max(s.level, toward(s.level, v.bound+step, s.hunger)), v.draw < d.hungryAt-dipDepth
 	switch {
@@ -110,8 +107,18 @@ func (d *demand) aim(equal, has float32) float32 {
 	risen, _ := d.lately(lastingRise, d.before)
 	_, fallen := d.lately(lastingFall, min(d.before, has))
 	often, seldom := d.quantiles()
-	risen -= risenShort * ramp(seldom-often, varies, 2*varies)
+	risen -= risenShort * ramp(min(seldom-often, d.deepestFall()), varies, 2*varies)
 	return min(max(clamp(equal, often, seldom), risen), fallen)
+}
+
+// deepestFall returns the most by which a sample has been under an earlier one.
+func (d *demand) deepestFall() (fall float32) {
+	var highest float32
+	for _, s := range d.samples {
+		highest = max(highest, s.level)
+		fall = max(fall, highest-s.level)
+	}
+	return fall
 }
 
 // lately returns the lowest and the highest need in the last beats. Those before the first sample count as given.

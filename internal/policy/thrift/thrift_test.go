@@ -264,19 +264,6 @@ func TestAJobThatClimbsWantsWhatItWillSoonDraw(t *testing.T) {
 	}
 }
 
-func TestOnlyHungerThatComesSlowlyIsACreep(t *testing.T) {
-	for want, helds := range map[bool][]float32{true: {0, 0.3, 0.5, 0.7, 0.8, 1, 1}, false: {0, 0.5, 1, 1}} {
-		var d drift
-		var creeps bool
-		for _, held := range helds {
-			creeps = d.creeps(&view{bound: 0.4, held: held}, 1)
-		}
-		if creeps != want || d.creeps(&view{bound: 0.4 + creepStep, held: 1}, 1) {
-			t.Errorf("%v: creeps is %v, and must end with a step", helds, creeps)
-		}
-	}
-}
-
 func TestASlightSurplusIsWorthNoCut(t *testing.T) {
 	r := newRig(6, 2500)
 	r.run(5*time.Minute, 2400)

@@ -342,3 +342,21 @@ jobs:
 		t.Error(report.Err())
 	}
 }
+
+// These are the scripts of the same names in faults/sharing, with redfish- before them.
+func TestASmallJobOnBudgetsGetsALargeRaiseInTime(t *testing.T) {
+	for name, c := range map[string]struct{ cap, jobs string }{
+		"plain-step-is-met-late": {"310kW", `{id: a, nodes: "n[0001-0016]", power: [[0s, 1800], [60s, 2800]], spread: 0.02, noise: 0.01},
+			{id: b, nodes: "n[0017-0128]", power: 2900, priority: low}`},
+		"small-high-job-stops-short": {"245376", `{id: a, nodes: "n[0001-0008]", power: 3090, spread: 0.02, noise: 0.01, start: 65s, priority: high, sync: 100ms, wait: 1800},
+			{id: b, nodes: "n[0009-0128]", power: 2900, spread: 0.02, noise: 0.01}`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			text := fmt.Sprintf("duration: 105s\nmachine: {nodes: 128, cap: %s, enclave_size: 64, nodes_per_process: 32, device: redfish}\njobs: [%s]", c.cap, c.jobs)
+			if report := judgeDay(t, text, 1); !report.OK {
+				t.Error(report.Err())
+			}
+		})
+	}
+}
