@@ -24,8 +24,9 @@ const (
 	leastMargin, marginScatters, mostScattered = 0.014, 2.5, 0.008
 	// A guess goes so far to the top of the range. For a job of largeJob of the machine or more, it goes poorDoubt less far if those that pay have nothing.
 	boldness, largeJob, poorDoubt = 0.65, 0.16, 0.8
-	// A smaller job is guessed to need smallGuess at least, and one of a single node loneGuess. What it may then lack is less than `reuse` allows a job.
-	smallGuess, loneGuess = 0.92, 0.86
+	// A smaller job is guessed to need smallGuess at least. What it may then lack is less than `reuse` allows a job.
+	// A single node waits for no other, so loneGuess will do for one that is under loneSize of the machine.
+	smallGuess, loneGuess, loneSize = 0.92, 0.86, 0.08
 	// A job counts its own tier as this poor while that is being filled, since all below have nothing then. In a beat, poverty goes povertyGain of the way.
 	ownPoverty, povertyGain = 0.6, 0.5
 	// A job whose need varies aims so far above what those that pay get.
@@ -171,12 +172,19 @@ func (j *job) learn(now clock.Time, v *view, e *Enclave) {
 			j.followTilts(v)
 		}
 		step := (1 - v.bound) * boldness * (1 - poorDoubt*j.poverty*ramp(j.size, 0, largeJob))
-		d.note(v, margin, max(step, toward(loneGuess, smallGuess, is(v.nodes > 1))*is(j.size < largeJob)-v.bound))
+		d.note(v, margin, max(step, j.leastGuess(v)-v.bound))
 	}
 	if !j.shown && j.key != 0 && d.known > shownFrom {
 		j.shown = true
 		e.likeness.add(v.draw)
 	}
+}
+
+func (j *job) leastGuess(v *view) float32 {
+	if v.nodes > 1 {
+		return smallGuess * is(j.size < largeJob)
+	}
+	return loneGuess * is(j.size < loneSize)
 }
 
 // povertyAt returns how little the nodes get that would pay for a job's raise.
