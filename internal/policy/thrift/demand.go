@@ -103,11 +103,16 @@ func (d *demand) need(s sample) float32 { return toward(s.level, max(s.level, d.
 
 // aim returns what the job should have. Where its need varies, it aims as near to an equal share as the middle of its
 // needs allows: a dip's watts cannot be lent, and a rare peak is not worth another job's. Only a lasting rise or fall overrides that.
-func (d *demand) aim(equal, has float32) float32 {
+// The samples of a node with no announced job may be of several, so those count as varying without a fall.
+func (d *demand) aim(equal, has float32, announced bool) float32 {
 	risen, _ := d.lately(lastingRise, d.before)
 	_, fallen := d.lately(lastingFall, min(d.before, has))
 	often, seldom := d.quantiles()
-	risen -= risenShort * ramp(min(seldom-often, d.deepestFall()), varies, 2*varies)
+	varied := seldom - often
+	if announced {
+		varied = min(varied, d.deepestFall())
+	}
+	risen -= risenShort * ramp(varied, varies, 2*varies)
 	return min(max(clamp(equal, often, seldom), risen), fallen)
 }
 

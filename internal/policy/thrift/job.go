@@ -137,7 +137,7 @@ func (j *job) follow(now clock.Time, v *view, e *Enclave) {
 	j.poverty = toward(j.poverty, povertyAt(e.machine.Level, j.priority), povertyGain)
 	j.learn(now, v, e)
 	j.apart = toward(j.apart, clamp(v.aim-j.aim, -mostApart, mostApart), agreement)
-	j.aim = d.aim(1-j.poverty+aboveEqual, min(v.bound, j.had))
+	j.aim = d.aim(1-j.poverty+aboveEqual, min(v.bound, j.had), j.key != 0)
 	if j.inherited && j.key != 0 && len(d.samples) < lastingFall { // its first readings may be of a dip
 		j.aim = max(j.aim, j.had)
 	}
