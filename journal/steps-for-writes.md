@@ -28,6 +28,8 @@ One file's score moves by a point with any change of timing, so a row of 15 says
 A large job that wanders was worse in every set, by 0.1 to 1.3. So was a crowd of one-node jobs that change by themselves, by about 0.3.
 A large parallel job whose nodes are all alike, and which starts on an even split, loses 13% of its work in 80 s. It lost 7% under the planner, and 21% under the first rules. Its two steps are the price of `reuse` for a job that reads the same and does not wait.
 
+A new tester then found [four more cases](bugs/sharing/redfish-step-met-late.md) that broke `reuse`, of which two are mended. The figures here are from before that.
+
 ## What each rule gains
 
 Each was measured when it was added, on the tuning files. Where several came together, the row says so.
@@ -42,7 +44,7 @@ Each was measured when it was added, on the tuning files. Where several came tog
 | Room is saved up for urgent raises that are late or high | No score. It is meant for a node whose last write cannot take a piece |
 | A job whose draw follows its bound is hungry | Fast swings 11.68 to 10.60 |
 | A crowd of tiny jobs rises by a step | One-node jobs 7.82 to 7.32, arrays 4.98 to 4.77 |
-| A margin for a steady climb; a short guess after a creep | Drifts 4.72 to 4.25; to 4.58 |
+| A margin for a steady climb | Drifts 4.72 to 4.25 |
 | Steps are judged by the whole job, and a large job's lasting gap is worth its last write | Together: noisy shapes 4.25 to 2.59, arrays 5.53 to 4.98 |
 | No spare watts before a node's first reading | With it, 7 or 8 of 200 seeds from 140000000000 broke `reuse`. 0.6.0 broke 17, and the first rules 9 |
 
@@ -50,6 +52,7 @@ Each was measured when it was added, on the tuning files. Where several came tog
 
 | Idea | What happened |
 |---|---|
+| A short guess after hunger that came slowly | Drifts 4.72 to 4.58, but it took a skewed step for a creep |
 | A varying job keeps a margin after a fall | Wandering jobs 8.48 to 8.86 |
 | No second step, or less kept ready | Wandering jobs gain 0.1 to 0.2 from each. But a parallel job, or one that needs much more, then waits for another round of cuts |
 | Larger pieces of a raise, or dearer raises | 0.2 worse |

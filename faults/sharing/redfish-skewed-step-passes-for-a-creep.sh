@@ -1,6 +1,6 @@
 #!/bin/bash
 # No fault, redfish devices. After a steady minute, a job's 16 nodes step from 1.8kW to 2.8kW within 8 s of each other, beside a low job that has watts to give.
-# Right: `reuse` holds. Wrong: it gets about 100 W a node after 20 s, and is owed over 40% of its ranges. CONTROL=1 has it want 2.8kW throughout.
+# Right: `reuse` holds. Wrong: in about one run of three, its raise comes too late. CONTROL=1 has it want 2.8kW throughout.
 # shellcheck source=/dev/null
 . "$(dirname "$0")/../lib/lib.sh"; unset WATTLEASE_CLUSTER WATTLEASE_DEVICES
 power='[[0s, 1800], [60s, 2800]]'; [ "${CONTROL:-}" ] && power=2800

@@ -75,6 +75,7 @@
 - [On `redfish`, a partly pinned job got too much for too long](redfish-partly-pinned.md)
 - [On `redfish`, a stream of short jobs gave up its unused watts late](redfish-short-jobs.md)
 - [On `redfish`, a new parallel job's first waits passed for its need](redfish-early-waits-pass-for-a-need.md)
+- [On `redfish`, a small job's large step was met late](redfish-step-met-late.md)
 - [On `redfish`, waits at barriers hid a small job's hunger](redfish-waits-hide-a-job.md)
 - [On `redfish`, a small job's raise came in pieces over 33 s](redfish-raise-in-pieces.md)
 - [On `redfish`, a node could not take back its own cut](redfish-own-cut-not-taken-back.md)
