@@ -13,4 +13,5 @@ On 190 files that took the energy misplaced from 5.49 to 5.53 and the work lost 
 **What is left.** The skewed step breaks `reuse` in 1 simulated run of 3, as in 0.6.0 (`redfish-skewed-step-passes-for-a-creep`).
 A node with no announced job still gets 15% less after a step, since seed 140000000001 broke `reuse` otherwise. A single node keeps its lower guess, for seed 140000000005. Neither seed was traced.
 A job whose nodes' demands differ by 20% breaks `reuse` in 3 runs of 3, and in none with 0.6.0 (`redfish-uneven-job-strands-watts`). Letting nodes' wants differ by 20%, and not 8%, did not mend that.
+The test also saw it break for 18 s with 2%, in 3 simulated runs of 3 against 1. So the script's control may fail too.
 The same test saw a parallel job lose 17 to 24% of its work after a dip of 25 s, against 5 to 11% with 0.6.0. That was not followed up.
