@@ -31,7 +31,7 @@ var stateRules = []rule{
 	{"roots in doubt cannot be changed", "root/state/kinds_roots.go", "s.Doubts.Has(DoubtDisks)", "false"},
 	{"a credit waits for a promised limit's room", "root/state/credits.go", "!s.keepsPromises()", "false"},
 	{"a site that keeps no credits waits for the sensors", "root/hallloads.go", "s.Confirmed() >= raise.fall && s.Holds", "s.Holds"},
-	{"watts that nobody draws leave a ramp", "root/ramp.go", "min(r.allowed, l.mostInUse(now, perSecond)+inHand", "min(r.allowed, r.allowed+inHand"},
+	{"watts that nobody draws leave a ramp", "root/ramp.go", "min(r.allowed, inUse+inHand", "min(r.allowed, r.allowed+inHand"},
 	{"a node cannot make up a list of roots", "root/reboots.go", "m.Proof == r.config.ProveRoots(latest)", "true"},
 	{"only an operator ends a proven doubt", "root/reboots.go", "r.state.OutvotedBy() <= own.Index", "true"},
 	{"lines with holds share what a promised limit leaves", "root/offers/promises.go", "Shortfalls(b.keptAtMost())", "Shortfalls(0)"},

@@ -244,7 +244,9 @@ func (l *leader) rampedHeadroom(now clock.Time) power.Watts {
 	usable := min(min(float64(wanted+unheard)+inHand, float64(headroom))+float64(r.transits.fromWants), float64(l.cap.Headroom()))
 	kept := min(r.allowed, usable+float64(r.transits.fromHeadroom+r.band.watts))
 	r.allowed, r.raised = max(min(r.allowed+rise, goal), kept), now
-	r.allowed = min(r.allowed, l.mostInUse(now, perSecond)+inHand+float64(r.transits.fromHeadroom+r.band.watts))
+	if inUse := l.mostInUse(now, perSecond); r.transits.sum() > 0 { // otherwise the wants tell, as a parallel job draws less than it needs
+		r.allowed = min(r.allowed, inUse+inHand+float64(r.transits.fromHeadroom+r.band.watts))
+	}
 	r.binds = power.Watts(r.allowed) < min(wanted, headroom)
 	r.shared, r.fellFar = min(power.Watts(r.allowed)+offRamp, headroom), float64(r.falls.sumSince(l.handoverBegan(now))) > passing
 	r.reach = min(power.Watts(r.allowed+inHand)+offRamp, l.cap.Headroom())

@@ -8,6 +8,8 @@ None of these has a script. They come from the authors of the fixes, and from in
 |---|---|
 | With "idle quarantines" forced on, mixed seed 100000000129 once passed a restored site's cap by 237 W | It no longer fails, and was not traced. The reserve's check leaves out sites and named limits |
 | Seed 140825012003 passes a ramped limit by 18 W on `keep` nodes, and 100825094149 has late duplicates. Their checks may be wrong | On 0.6.0; both now draw other stories |
+| Of six stuck nodes on `redfish`, one once ended with no quarantine, and 1,662 W were lent | It may never have been caught. Six later runs were clean |
+| `meter check` says `ok` of a meter that was caught. A renamed circuit may forget that | Seen; read |
 | A node's highest setting may be noted only at its first heartbeat | Read, and not found again |
 
 ## Changes that wait, or are refused
@@ -17,6 +19,8 @@ None of these has a script. They come from the authors of the fixes, and from in
 | After an agent's restart, one BMC with a failed sensor keeps a raise of all nodes' floors pending | Seen, on 0.6.0 too |
 | A caught CPU with a raised floor, or an agent of 0.6.0 under a new guard, may never leave its quarantine | Read |
 | A mistyped `--max` on a node behind a BMC may refuse its `node on` until its machine has been heard | Read |
+| At 250,000 nodes under 7,000 circuits, `node off` of 249,000 was undecided after 60 s, and removing them coincided with an election | Once each |
+| A higher maximum for quarantined nodes had no outcome for 19 s | Seen, on 0.6.0 too |
 | `node add` is refused if the leader cannot read its cluster file | Read |
 
 ## Bills
@@ -24,12 +28,17 @@ None of these has a script. They come from the authors of the fixes, and from in
 | Suspicion | Evidence |
 |---|---|
 | `shrunk-at-once-pays-until-list` once failed on a busy host, and `bill-bit-flip` once | Not traced. They were then right once, and 14 times |
+| A job that shrank in the second of its submission got one row in Slurm's accounting, and paid 249 kJ for 65 | Once |
+| After a restore of a 0.6.0 backup, an ended pod was billed for 41 s more | Once |
+| After a restore, a job spanned a month's end and had time twice; one that moved and moved back lost its last stint; with no dates, a list's `started` made runs overlap | Once each in drawn runs, before the last fixes of restores |
+| Two leaders gave an ended run peaks that were 1 to 4 W apart, and the same energy | `books-full-restore`, seed 7302 |
 | A new Kubernetes connector with no replay misses a pod that both began and went unseen | Read |
 
 ## Lost work, and access
 
 | Suspicion | Evidence |
 |---|---|
+| With 3,906 enclaves, most of them dark, a manager's death dropped 304 live nodes on 4 cores, and none on 8 | Once each |
 | In one run of five, a rack's load took 50 s to ease after its feed was back | Seen in tests |
 | With syncs of 0.7 s, restarting both managers at once can cost leases. Raising the floors of `bmc` nodes under a ramp costs 10 to 30 kW | Seen, on 0.6.0 too |
 | Racks' meters with `sample: 5s` counted 6.4 kW after a leader's death, where 0.6.0 counted 3.5 | One run |
