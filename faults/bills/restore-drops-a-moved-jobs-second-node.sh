@@ -3,7 +3,7 @@
 # The roots are then restored, each with its jobs.db, and the scheduler lists and dates all jobs, twice.
 # Right (bills.md): each bill is within 1% or has a gap for the difference.
 # Wrong: the record ends at the move. The time on the second node is billed to nobody, and there is no gap.
-# CONTROL=1 leaves the restore out.
+# The move began a second run, which the dates after the backup joined to the first. The bill stays right without those dates. CONTROL=1 leaves the restore out.
 # shellcheck source=/dev/null
 . "$(dirname "$0")/../lib/lib.sh"; . "$(dirname "$0")/../lib/restorelib.sh"; . "$(dirname "$0")/manylib.sh"; . "$(dirname "$0")/truthlib.sh"
 CAP=200kW; steady 16
