@@ -170,10 +170,8 @@ func TestDataOfEachFormatOpenWhole(t *testing.T) {
 	forEachFixture(t, func(s *site, fixture string) {
 		s.openFixtureData(fixture)
 		s.run(0, words("status"), `feed +500kW`, `pending .* set the floor of spare2`, `version .* 191 nodes`)
-		if filepath.Base(fixture) >= "format-4" { // older roots could not be removed, so their nodes must answer with no operator's word
-			s.awaitWarning("disks_in_doubt", "") // as no manager or agent has a cache
-			s.run(0, words("confirm", "--yes", "--no-wait"))
-		}
+		s.awaitWarning("disks_in_doubt", "") // as no manager or agent has a cache
+		s.run(0, words("confirm", "--yes", "--no-wait"))
 		s.expectFixture()
 	})
 }

@@ -25,7 +25,8 @@ type siteInitCommand struct {
 const siteAdvice = `Created a site under a cap of %v in %s.
 
 Copy cluster.yaml, ca.pem and roots/ to each of its roots, and there run:
-  wattlease root --cluster DIR --data DIR --id N --create --cap %[1]v
+  wattlease root --cluster DIR --data DIR --id N --create --cap CAP
+CAP is the cap on the day that you run this. The roots take none from a file, which may be out of date.
 Then, for each hall:
   wattlease hall add NAME BASE --cluster %[2]s
   wattlease hall ticket NAME --cluster %[2]s | wattlease site join - --cluster HALL

@@ -33,11 +33,11 @@ type initCommand struct {
 const initAdvice = `Created a cluster of %d nodes under a cap of %v in %s.
 
 Copy cluster.yaml to /etc/wattlease on every machine, and beside it:
-  on each root        ca.pem and roots/        then run: wattlease root --id N --create --cap %[2]v
+  on each root        ca.pem and roots/        then run: wattlease root --id N --create --cap CAP
   on each manager     managers/                then run: wattlease manager --id N
   on each node        nodes/NAME.key           then run: wattlease node
   for the first admin ca.pem and admin.token   then run: wattlease status
-The roots take no cap from a file, since it may have been lowered since. Without --cap, say "wattlease cap set".
+CAP is the cap on the day that you run this. The roots take none from a file, which may be out of date. Without --cap, say "wattlease cap set".
 Keep ca.key here, and copy it to no machine. It is a secret that only "root add" needs.
 `
 

@@ -45,6 +45,15 @@ func TestInitWritesFeedDeviceAndTypes(t *testing.T) {
 	}
 }
 
+func TestThePrintedCommandsKeepNoCapForALaterRebuild(t *testing.T) {
+	site := []string{"site", "init", filepath.Join(t.TempDir(), "site"), "--cap", "150kW", "--roots", "127.0.0.11,127.0.0.12,127.0.0.13"}
+	for _, args := range [][]string{initArgs(filepath.Join(t.TempDir(), "cluster")), site} {
+		if advice := start(t, args...).finish(0); !strings.Contains(advice, "--create --cap CAP") {
+			t.Error(advice)
+		}
+	}
+}
+
 func TestInitRefusesWhatRootsWould(t *testing.T) {
 	if help := start(t, "init", "--help").finish(0); !strings.Contains(help, fmt.Sprint(state.MaxNodes)) {
 		t.Errorf("the help does not give the most nodes:\n%s", help)

@@ -10,7 +10,7 @@ serve() { bg manager "$WL" manager --id 1 --listen "$NET.10:0"; bg agent "$WL" n
 old=$RELEASED; [[ ! ${CONTROL:-} ]] || old=$FORMAT6
 new=$WL WL=$old; roots; serve; all_answer; halt; WL=$new
 mkdir "$D/image"; cp -a "$D"/{c,data-1,data-2} "$D/image/"
-root 1 --without 3; root 2 --without 3; sleep 8
+root 1 --without 3; root 2 --without 3; sleep 8; wl limit confirm --no-wait # as the changelog says
 within 30 wl root remove 3 --timeout 30s || unfit "root 3 was not removed"
 for n in 3 4 5; do
 	wl root add "$NET.1$((n + 10))" --timeout 30s || unfit "no root was added"

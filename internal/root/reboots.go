@@ -16,6 +16,8 @@ import (
 // The first cache to be heard may be an old one, and the removed root may never have stopped. So a cache that proves a later list raises
 // the doubt at any time, whichever root hears it. A list from roots of 0.6.0 has no proof. It counts only for a while after a reboot, or
 // any node's key could stop the cluster at any time. Its own node still refuses these roots' managers; see package datagram.
+//
+// Rolled-back roots may have been changed since, so that their list passes for the later one. A proven list counts then too, if their log went past its place without it.
 
 // lateCaches is how long after the doubt's end a cache with no proof can bring it back. It covers the boot of a whole machine in stages.
 const lateCaches = 30 * time.Minute
@@ -29,7 +31,7 @@ type reboot struct {
 	doubted clock.Time // when there was last a reason for it
 }
 
-// caches has the latest versions of the list of roots that managers and agents have shown. Only those of the state's epoch count as proven.
+// caches has versions of the list of roots that managers and agents have shown: the latest, and the proven one that tells most.
 type caches struct{ claimed, proven wire.RootsVersion }
 
 func (c caches) passedOn() consensus.Caches {
@@ -45,23 +47,37 @@ func (r *Root) hearCache(m wire.Message) {
 	case *wire.Announce:
 		latest := m.Roots.Has.Later(m.Cleared)
 		b.heardCache, b.heard.claimed = b.heardCache || m.Followed != 0, b.heard.claimed.Later(latest)
-		if m.Proof != 0 && latest.After(r.rootsVersion()) && r.config.ProveRoots != nil && m.Proof == r.config.ProveRoots(latest) {
+		if m.Proof != 0 && r.lacks(latest) && r.config.ProveRoots != nil && m.Proof == r.config.ProveRoots(latest) {
 			r.takeAsProven(latest)
 		}
 	}
 }
 
+// takeAsProven keeps the latest list of this epoch, but any that the log lacks before all that it has.
 func (r *Root) takeAsProven(v wire.RootsVersion) {
-	if h := &r.reboot.heard; v.Epoch == r.state.Epoch && (v.Epoch != h.proven.Epoch || v.After(h.proven)) {
-		h.proven = v
+	kept := &r.reboot.heard.proven
+	switch {
+	case v.Epoch != r.state.Epoch, v == *kept:
+	case r.lacks(v) != r.lacks(*kept):
+		if r.lacks(v) {
+			*kept = v
+		}
+	case v.Epoch != kept.Epoch, v.After(*kept):
+		*kept = v
 	}
 }
 
-// allCaches adds what the other roots have heard.
+// lacks reports whether a list of roots is of this epoch, and is known not to be in this root's committed log.
+func (r *Root) lacks(v wire.RootsVersion) bool {
+	own := r.rootsVersion()
+	return v.Epoch == r.state.Epoch && v != own && (v.After(own) || r.config.SkippedRoots != nil && r.config.SkippedRoots(v.Index))
+}
+
+// allCaches adds what the other roots have heard. Its proven list is the latest that this root lacks, if any.
 func (r *Root) allCaches() caches {
 	all := caches{claimed: r.reboot.heard.claimed}
 	prove := func(v wire.RootsVersion) {
-		if v.Epoch == r.state.Epoch {
+		if r.lacks(v) {
 			all.proven = all.proven.Later(v)
 		}
 	}
@@ -93,14 +109,18 @@ func (b *reboot) noteRequest(request *state.Request, result state.Result) {
 
 // isOutvoted reports whether a late cache has shown a change of the roots that this one lacks. Another epoch's may be a rehearsal's.
 func (r *Root) isOutvoted() bool {
-	all, own := r.allCaches(), r.rootsVersion()
-	return all.proven.After(own) && all.proven.Index > r.state.OutvotedBy() || r.reboot.recent && all.claimed.Epoch == r.state.Epoch && all.claimed.After(own)
+	all := r.allCaches()
+	return all.proven.Index > r.state.OutvotedBy() || r.reboot.recent && all.claimed.Epoch == r.state.Epoch && all.claimed.After(r.rootsVersion())
 }
 
 // isVouchedFor reports whether a cache has been heard, and none has shown a change of the roots that this one lacks.
 func (r *Root) isVouchedFor() bool {
-	own := r.rootsVersion()
-	return r.reboot.heardCache && !r.allCaches().claimed.After(own) && r.state.OutvotedBy() <= own.Index
+	return r.reboot.heardCache && !r.allCaches().claimed.After(r.rootsVersion()) && r.allCaches().proven.Index <= r.state.OutvotedBy() && !r.awaitsOperator()
+}
+
+// awaitsOperator reports whether the log still lacks the proven list that raised the doubt, and nobody has confirmed since.
+func (r *Root) awaitsOperator() bool {
+	return !r.state.LaterRootsOverruled && r.lacks(r.state.LaterRoots)
 }
 
 func (r *Root) rootsVersion() wire.RootsVersion {
@@ -112,10 +132,9 @@ func (r *Root) rootsVersion() wire.RootsVersion {
 
 // hasNewDoubt reports whether this leader doubts the disks, and has yet to get that saved.
 // A site leaves that to its halls, which take no offer from older roots than they know. A cluster that waits for an operator anyway needs no second doubt.
-// Data from before format 4 comes from a release that could remove no root, and whose managers and agents left no cache.
 func (r *Root) hasNewDoubt() bool {
 	s := r.state
-	doubts := r.isAfterReboot() && !r.isVouchedFor() && (s.Format() >= state.Format4 || r.reboot.heardCache) || r.isOutvoted()
+	doubts := r.isAfterReboot() && !r.isVouchedFor() || r.isOutvoted()
 	return doubts && s.Created() && !s.IsSite && !s.CapUnnamed() && !s.Doubts.Has(state.DoubtLimits|state.DoubtDisks) && r.leadership.entryFormat() >= state.Format7
 }
 
@@ -134,7 +153,7 @@ func (r *Root) weighReboot() {
 	case ls.weighing:
 	case r.state.Doubts.Has(state.DoubtDisks) && r.isVouchedFor():
 		ls.proposeOnDisks(state.DisksTrusted)
-	case r.hasNewDoubt(), r.state.Doubts.Has(state.DoubtDisks) && r.allCaches().proven.Index > max(r.state.OutvotedBy(), r.rootsVersion().Index):
+	case r.hasNewDoubt(), r.state.Doubts.Has(state.DoubtDisks) && r.allCaches().proven.Index > r.state.OutvotedBy():
 		ls.proposeOnDisks(state.DisksDoubted)
 	}
 }

@@ -20,6 +20,7 @@ func (d *desk) restart(rebooted bool, heard ...wire.Message) {
 	d.Root = New(Config{
 		AfterReboot:  func() bool { return rebooted && d.index <= elected },
 		RootsVersion: func() wire.RootsVersion { return wire.RootsVersion{Epoch: d.state.Epoch, Index: 5} },
+		SkippedRoots: func(index uint64) bool { return index == 4 },
 		ProveRoots:   func(v wire.RootsVersion) uint64 { return 100 + v.Index },
 	}, d, d)
 	if err := d.Restore(saved); err != nil {
@@ -80,12 +81,12 @@ func TestRebootedRootsTakeNoManagerUntilACacheOrAnOperatorVouches(t *testing.T) 
 	}
 }
 
-func TestDataFromBeforeRootsCouldBeRemovedNeedsNoCache(t *testing.T) {
+func TestOldDataIsDoubtedTooSinceALaterReleaseMayHaveRemovedARoot(t *testing.T) {
 	d, old := newDesk(datasheet.Device{}), state.New()
 	old.Apply(1, state.Command{Format: state.Format3, Genesis: &state.Genesis{Limits: state.Limits{Min: 1200, Max: 3100, MinEnclave: 1}, Cap: 4400, Nodes: "n[1-2]"}})
 	d.state = old
-	if d.restart(true); !d.takesNewManager() {
-		t.Errorf("an upgrade from 0.3.0 or older has the doubts %b", d.state.Doubts)
+	if d.restart(true); d.takesNewManager() {
+		t.Error("images of 0.3.0 lease their cap")
 	}
 }
 
@@ -135,6 +136,15 @@ func TestAProvenCacheRaisesTheDoubtAtAnyTimeWhicheverRootHearsIt(t *testing.T) {
 		m.Roots.Has, m.Proof = later, proof
 		return func(d *desk) { d.Receive(d.now, agentAddr, &m) }
 	}
+	showEach := func(indexes ...uint64) func(*desk) {
+		return func(d *desk) {
+			for _, index := range indexes {
+				m := *stale
+				m.Roots.Has, m.Proof = wire.RootsVersion{Epoch: epoch, Index: index}, 100+index
+				d.Receive(d.now, agentAddr, &m)
+			}
+		}
+	}
 	passOn := func(c consensus.Caches) func(*desk) { return func(d *desk) { d.elsewhere[0] = c } }
 	for name, c := range map[string]struct {
 		hear             func(*desk)
@@ -142,6 +152,8 @@ func TestAProvenCacheRaisesTheDoubtAtAnyTimeWhicheverRootHearsIt(t *testing.T) {
 	}{
 		"a proof":                            {show(106), false, true},
 		"another list's proof":               {show(105), false, false},
+		"lists that the log has had":         {showEach(3, 5), false, false},
+		"a list that the log has skipped":    {showEach(5, 4, 5), false, true},
 		"a follower's proof":                 {passOn(consensus.Caches{Claimed: later, Proven: later}), false, true},
 		"a follower's claim":                 {passOn(consensus.Caches{Claimed: later}), false, false},
 		"a follower's claim, after a reboot": {passOn(consensus.Caches{Claimed: later}), true, true},
@@ -166,6 +178,10 @@ func TestAProvenCacheRaisesTheDoubtAtAnyTimeWhicheverRootHearsIt(t *testing.T) {
 			d.restart(false)
 			if c.hear(d); !d.takesNewManager() {
 				t.Error("the cache outweighs an operator")
+			}
+			d.elsewhere[0] = consensus.Caches{}
+			if d.restart(true, stale); !d.takesNewManager() {
+				t.Error("a plain power cut still needs an operator")
 			}
 		})
 	}

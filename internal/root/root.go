@@ -95,9 +95,10 @@ type Config struct {
 	Roots func() wire.RootSums
 
 	// AfterReboot, if set, is consensus.Replica.AfterReboot. RootsVersion, if set, is that of the saved list of roots,
-	// and ProveRoots makes a list's Proof. See reboots.go.
+	// SkippedRoots is consensus.Replica.HasSkipped, and ProveRoots makes a list's Proof. See reboots.go.
 	AfterReboot  func() bool
 	RootsVersion func() wire.RootsVersion
+	SkippedRoots func(index uint64) bool
 	ProveRoots   func(wire.RootsVersion) uint64
 
 	// Knock, if set, lets a leader learn at once that a manager's process has ended.

@@ -69,7 +69,7 @@ func (r *Replica) load(stored Stored, disk Disk) {
 }
 
 func (r *Replica) resetLog(snapshot Snapshot) {
-	r.logged, _ = snapshot.unwrap()
+	r.logged, r.earlier, _ = snapshot.unwrap()
 	must(r.log.ApplySnapshot(&raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{
 		ConfState: r.confState(), Index: new(snapshot.Index), Term: new(snapshot.Term),
 	}}))
@@ -77,7 +77,7 @@ func (r *Replica) resetLog(snapshot Snapshot) {
 }
 
 func (r *Replica) restoreMachine() {
-	_, data := r.snapshot.unwrap()
+	_, _, data := r.snapshot.unwrap()
 	if err := r.machine.Restore(data); err != nil {
 		r.err = fmt.Errorf("cannot read the snapshot at index %d: %w", r.snapshot.Index, err)
 	}
@@ -98,7 +98,7 @@ func (r *Replica) append(m *raftpb.Message) {
 	if s := m.GetSnapshot(); s != nil {
 		r.resetLog(Snapshot{Position{s.GetMetadata().GetTerm(), s.GetMetadata().GetIndex()}, s.GetData()})
 		r.unsavedSnapshot, r.unsavedFrom = true, r.snapshot.Index+1
-		_, data := r.snapshot.unwrap()
+		_, _, data := r.snapshot.unwrap()
 		r.noteFormat(data)
 		r.restoreMachine()
 		r.reach(r.snapshot.Position)

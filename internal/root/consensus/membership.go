@@ -86,6 +86,7 @@ func (m *Membership) encode() []byte {
 type members struct {
 	founders replicaSet   // from the disk, or else from the Config
 	logged   []Membership // the snapshot's if it has one, and then those of the log
+	earlier  []uint64     // the indexes of those just before them, as far back as is known
 
 	// view is the Membership of the longest log that this replica has heard of. Raft goes by its own log's. All else
 	// goes by view, since a replica that has restarted must hear today's members, which its disk may not know.
@@ -103,6 +104,25 @@ func (r *Replica) membershipAt(index uint64) Membership {
 		}
 	}
 	return founding(r.founders)
+}
+
+// changesUpTo returns the index of each Membership up to an index of the log, with none left out after the first.
+// The first is the founders', unless a snapshot of 0.6.0 has replaced it.
+func (r *Replica) changesUpTo(index uint64) []uint64 {
+	changes := slices.Clone(r.earlier)
+	for _, m := range r.logged {
+		if m.Index <= index {
+			changes = append(changes, m.Index)
+		}
+	}
+	return changes
+}
+
+// HasSkipped reports whether the committed log is known to have passed an index with no change of the Membership there.
+// If another log has committed such a change, the two have forked.
+func (r *Replica) HasSkipped(index uint64) bool {
+	changes := r.changesUpTo(r.applied.Index)
+	return len(changes) > 0 && changes[0] < index && index <= r.applied.Index && !slices.Contains(changes, index)
 }
 
 // membership returns the log's latest.
@@ -200,21 +220,30 @@ func (r *Replica) changeRaft(change raftpb.ConfChangeType, id uint64) {
 // Once the Membership has changed, a snapshot begins with this and a line that holds it. The Machine's data follow.
 const snapshotPrefix = "\xffmembership "
 
-func (r *Replica) wrapSnapshot(index uint64, data []byte) []byte {
-	if m := r.membershipAt(index); m.Index != 0 {
-		return slices.Concat([]byte(snapshotPrefix), m.encode(), []byte("\n"), data)
-	}
-	return data
+// snapshotLine is that line.
+type snapshotLine struct {
+	Membership
+	Earlier []uint64 `json:",omitempty"` // see members.earlier; 0.6.0 neither writes nor reads it
 }
 
-// unwrap returns a snapshot's Membership, if it has one, and the Machine's data.
-func (s Snapshot) unwrap() ([]Membership, []byte) {
+func (r *Replica) wrapSnapshot(index uint64, data []byte) []byte {
+	m := r.membershipAt(index)
+	if m.Index == 0 {
+		return data
+	}
+	line, err := json.Marshal(snapshotLine{m, r.changesUpTo(m.Index - 1)})
+	must(err)
+	return slices.Concat([]byte(snapshotPrefix), line, []byte("\n"), data)
+}
+
+// unwrap returns a snapshot's Membership, if it has one, the indexes of those before it, and the Machine's data.
+func (s Snapshot) unwrap() (logged []Membership, earlier []uint64, data []byte) {
 	rest, wrapped := bytes.CutPrefix(s.Data, []byte(snapshotPrefix))
 	if !wrapped {
-		return nil, s.Data
+		return nil, []uint64{0}, s.Data
 	}
-	line, data, _ := bytes.Cut(rest, []byte("\n"))
-	var m Membership
-	must(json.Unmarshal(line, &m))
-	return []Membership{m}, data
+	text, data, _ := bytes.Cut(rest, []byte("\n"))
+	var line snapshotLine
+	must(json.Unmarshal(text, &line))
+	return []Membership{line.Membership}, line.Earlier, data
 }

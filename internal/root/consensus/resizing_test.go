@@ -160,6 +160,33 @@ func TestAMajorityOfTheFoundersIsNoneOnceOthersVote(t *testing.T) {
 	})
 }
 
+func TestEveryReplicaKnowsWhereItsLogHadNoChangeOfMembers(t *testing.T) {
+	eachOfThree(t, func(w *world, leader, _, _ *host) {
+		changes := map[uint64]bool{}
+		w.invite()
+		for range 2000 {
+			changes[leader.run.Membership().Index] = true
+			w.run(ms)
+		}
+		w.run(5 * time.Second) // so that snapshots have replaced the entries
+		w.powerCut()
+		for _, h := range w.hosts {
+			h.resume()
+		}
+		w.run(3 * time.Second)
+		for _, h := range w.hosts {
+			for index := uint64(1); index < h.run.Membership().Index+3; index++ {
+				if h.run.HasSkipped(index) == changes[index] {
+					w.failf("replica %d is wrong about index %d; the changes were at %v", h.config.ID, index, changes)
+				}
+			}
+			if h.run.HasSkipped(1 << 40) {
+				w.failf("replica %d judges an index that it has not reached", h.config.ID)
+			}
+		}
+	})
+}
+
 // The leader forgets the progress of both followers, in the order of their ids. So each takes each part.
 func TestARestartCommitsNothingThatTwoOfFourHold(t *testing.T) {
 	for holder := range 2 {

@@ -149,7 +149,7 @@ func (s *Server) load() (err error) {
 		Genesis: s.genesis, Applied: applied, BookFault: bookFault, Draws: s.draws.Hear, Date: date, KeptClock: s.jobs.LastClock(), Time: s.replica.Time,
 		Site: s.reachSite, Roots: func() wire.RootSums { return cluster.Sums(s.Roots()) }, Admin: c.trustedAdmin(), Stopwatch: s.config.Clock, Helper: helper{s}, Desk: s.desk,
 		NeedsLowDisk: s.needsLowDisk, AfterReboot: func() bool { return s.replica.AfterReboot() && !c.Disposable },
-		RootsVersion: func() wire.RootsVersion { return s.Roots().RootsVersion }, ProveRoots: s.directory.prove, Knock: s.knock,
+		RootsVersion: func() wire.RootsVersion { return s.Roots().RootsVersion }, SkippedRoots: s.replica.HasSkipped, ProveRoots: s.directory.prove, Knock: s.knock,
 	}, s.replica, outbox{s})
 	return s.replica.Start(s.root)
 }

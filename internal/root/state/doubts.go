@@ -100,7 +100,7 @@ func (m *Machine) OutvotedBy() uint64 {
 
 func (s *State) noteLaterRoots(v wire.RootsVersion) {
 	if v.Index > s.OutvotedBy() {
-		s.LaterRoots = v
+		s.LaterRoots, s.LaterRootsOverruled = v, false
 	}
 }
 
@@ -109,6 +109,7 @@ func (s *State) planConfirmLimits(*Request) (func(), *Refusal) {
 	return func() {
 		s.confirmLimits()
 		s.judgeDisks(DisksTrusted)
+		s.LaterRootsOverruled = s.OutvotedBy() != 0
 	}, nil
 }
 

@@ -125,7 +125,8 @@ type Machine struct {
 	FormerCap    power.Watts // the last that was known before it
 	Doubts       Doubts      `cbor:"-"` // see storedMachine
 
-	LaterRoots wire.RootsVersion `cbor:",omitzero" format:"7"` // see OutvotedBy
+	LaterRoots          wire.RootsVersion `cbor:",omitzero" format:"7"`  // see OutvotedBy
+	LaterRootsOverruled bool              `cbor:",omitempty" format:"7"` // an operator has confirmed since, so the next power cut needs none
 
 	Rehearsal bool `cbor:",omitempty"` // it was restored for practice, and its roots exchange no datagram with anyone
 

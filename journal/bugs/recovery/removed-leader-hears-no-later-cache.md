@@ -22,4 +22,4 @@ An independent test of this fix, by a model, ended the doubt with `root add`, wh
 
 **What is left.** A list that was learned from roots of 0.6.0, or by an agent of 0.6.0, has no proof, and keeps the bound of 30 minutes. Until some later cache is heard, [nothing differs](../../same-histories.md) from a power cut.
 
-Roots that were changed after the rollback, and before the cache is heard, still pass for later (`change-of-roots-hides-a-later-cache`). To tell, each list would have to carry the versions before it. Consensus compares its lists whole, and a root of 0.6.0 would drop that field, so this was not built.
+Roots that were changed after the rollback have [an entry of their own](change-of-roots-hides-a-later-cache.md).
