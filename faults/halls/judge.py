@@ -136,6 +136,7 @@ class Record:
             after = next((s for s in self.rows["sample"] if s["began"] > call["t"]), None)
             if after and all(self.saved(name, after) == self.saved(name, call) for name in CEILING):
                 fallen = max(cap.get("loads_w", 0) - sum(self.saved(name, call)[0] for name in ("load", *HALL_LOADS)), 0)  # The site has yet to free that.
+                fallen = min(fallen, sum(max(w.value for w in self.writes[name]) for name in HALL_LOADS))
                 holds = sum(after["watts"][h] for h in self.members(after)) <= cap["ceiling_w"] + fallen
                 self.demand("what is called enforced holds", holds, call, f"{after['watts']} under {cap['ceiling_w']}")
 
