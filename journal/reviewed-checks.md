@@ -31,7 +31,7 @@ Each review read the changed tests, checkers and promises of one area against 7d
 | About 50 scripts stop a manager with SIGTERM, which is now a handover if another is up | They no longer play a death | Mended: the eight scripts in which another manager is up and a death is meant now use `crash`, and are right |
 | `TestAHigherFloorIsNotEnforcedUntilTheSensorsConfirmItsRoom` waits apart for the longer test of the device. `TestAMaximumThatEqualsTheFloorWaitsForTheSensor` needs `node clear` | The first has a looser deadline. The second no longer has the maximum enforced by itself once the device is mended. Both still assert that nothing is enforced early | The first has its old deadline again, plus the time of the test's two new steps |
 | With shares, the bills' seeds accept a bill that is all gap. Their excuse for a restore covers whole bills, and shared time may be billed at 0 J | Weaker | Mended: gaps must be under 2% beside the time that a restore lost, and no job is excused. A job whose agent stopped may still be all gap |
-| No test of package `billing` runs format 6, and `TestARunThatKeepsChanging` changes every 10 s, and no longer 2 | Less is covered | Mended. None runs format 5 |
+| No test of package `billing` runs format 6, and `TestARunThatKeepsChanging` changes every 10 s, and no longer 2 | Less is covered | Mended: another test changes every 2 s, and allows 256 stays for 64, as recent ones are now kept. None runs format 5 |
 | After a connector's outage, the next job on a node can have a gap, where a sharer used to pay | Weaker for that job | A recorded cost |
 
 ### The later changes
@@ -48,7 +48,7 @@ An independent review, by a model, read the changed tests, scripts, checkers and
 | `job-gets-its-range` takes the mean of 20 looks | It forgave a short delay | One of the first four must be right too |
 | `slips.Check` looked for another part of the secret | It missed a quotation from the third character on | Mended: any six characters |
 | `old-manager-never-ends-a-trial` stopped a manager while another was up | It played a handover, and no longer a death | Mended |
-| `bmc/login_test.go` loses the case of a changed password, with the fix that it tested | Weaker: no case bounds the tries of two calls that are refused together for good | Reported |
+| `bmc/login_test.go` loses the case of a changed password, with the fix that it tested | Weaker: no case bounds the tries of two calls that are refused together for good | The case is back, with three tries for two. That is a known issue |
 | `TestOneChangeIsBoundedByTheClustersSize` passes the bound on text with circuits | Looser by design: only the body's size bounds the text of a list of jobs | Accepted |
 | `TestOnlyALateCutOfASlowDeviceCostsTheOthers`, and the neighbour of a vanished job in `kube/bills_test.go` | Each gives up a benefit that a history with the same signs cannot have: the others' watts, and a bill with no gap. Both still have tight bounds | Accepted |
 | A hall's unasked cap counts once the ledger fits it beside its loads | Later than before, but the 5 s still apply | Accepted |
@@ -56,6 +56,39 @@ An independent review, by a model, read the changed tests, scripts, checkers and
 | Scripts went from `FORMAT5` to `FORMAT6` | They assert the same of the pair that may run together. Those whose bug needed a peer of 0.5.0 now only show that an upgrade works | Accepted |
 | `restore --live` in the scripts of access and bills; `simlib.sh`; `redfish-short-jobs-keep-unused-watts` | As strict. Every restore there says what it is for, and the last script has three seeds for one | |
 | The bills' seeds' excuses for a restore; `checkReserves` with holds; `check_site_loads.go` on bounds; `evidence_test.go`, `registered_test.go`, `meter_test.go`, `formats_test.go`; `later-limit-loses-its-room-for-holds`; eight scripts that use `crash` | Stricter, or as strict as in 0.6.0 again | |
+
+### The last review
+
+Another model, which had written none of it, read each change since 7d1bbada to a script, a library, the simulator, its checkers and promises.md, and each part of a Go test that lost a line. It compared the lists of tests' names, and the testers' 199 files with their copies here. It ran no removals of rules.
+
+| Change | Verdict | Outcome |
+|---|---|---|
+| `rebuild-with-no-caches-raises-cap` and `-with-new-keys-` kept a plain `--create`, while `init` came to print a cap with it | They no longer played the printed commands, which had become less safe than 0.6.0's | [A bug](bugs/recovery/printed-commands-bring-back-the-first-cap.md), since mended. Its script was run: right on 0.6.0, wrong before the fix, and right after it |
+| `first_cap` and `create_roots` in a first creation: the libraries and all other scripts that have them | As strict. The cap is the file's, as before | |
+| `first_cap` in a rebuild: `rebuild-from-safe-copy`, `rebuild-after-power-cut-raises-cap`, `new-cluster-file-forgets-epoch`, `create-joins-old`, `plain-create-revives-admin`, `revoke-after-recreate`, `recreate-over-cap` | As strict: the roots are given the file's cap, which in the first three is the stale one | Each was also run with a plain `--create`. Six are right. The last stays at its floors, as no cap has been named |
+| `restore --live` in about 110 scripts, rehearsals among them | As strict: it is the old default. Every restore that lacks it is a dry run, a `--rehearse` or an older release's | |
+| `old-file-sets-the-cap`, `old-file-is-called-a-recovery`, `new-cluster-records-a-fall` and `genesis_test.go` no longer age the file | Stricter: a fresh file is the harder case | |
+| `paused-old-root-crashes-after-switch` has no switch | Nothing looked for its panic | `shut-out-root-passes-for-a-follower` wakes an old root after a switch, and now does. Run |
+| `judge.py` excuses whatever loads the site reports above the saved ones | Weaker, with no bound, also in seeds whose halls have none | Bounded by the halls' highest loads. Seeds 2 and 1002 pass, for 60 s each |
+| `trial-strands-watts` is no longer listed as open | On 0.6.0 only one of its seeds failed, by unused watts beside a real guard. That kind is still open, and was left with no script | `real-guards-leave-watts-unused`. Of 600 such seeds, 0.6.0 fails 22 and bdfb688b5 fails 21 |
+| `checkBill` skips the piece of a cut run after an undated end | It did not demand the gap that it speaks of | Reported. With that demand, CI's seeds and 60 others pass |
+| Three tests of formats ask for `Released`, and one more is skipped | Nothing holds format 7 still until it has fixtures | They are strict again once `Released` is 7 |
+| `dead-root-stops-all-bills`, `old-format-images-lease-an-old-cap` and `TestDataOfEachFormatOpenWhole` confirm after an upgrade from 0.3.0 or older. The test that said they need not is inverted | Weaker on availability, which the cap needs. The same is asserted afterwards | A cost, in the changelog |
+| promises.md: the 15 s of a BMC, the wait of 12 s, and `confirm` after a reboot with no caches | Weaker than in 0.6.0 | Each is now a known issue, and in the changelog, which also names the changed assumptions |
+| `cannotBeTested` also has the operator clear a device if the floors leave no room for its test | A little wider. No test could run there | Accepted |
+| `TestOnlyHungerThatComesSlowlyIsACreep` and eleven tests of 0.6.0 are gone by name | Seven have a successor that is as strict, or a row above. The rest went with their code: older roots and halls, the trainer, `Slack`, and the creep. No script was deleted | Accepted |
+| The testers' copies differ in `first_cap`, `--live`, `name_claim`, paths and notes for the linter. `old-root-is-listed-as-recovering` detects the switch by a warning | As strict. That script was run, and has its case | |
+| `job-gets-its-range`, `slips.Check`, `guessesLeftOver`, the deadline in `evidence_test.go`, `TestASiteOfTheLastFormatTellsOfRoomOnlyOnceTheSensorsShowIt`, `TestAHallWithNewKeysTakesItsTicketsSpareAndNoEarlierKey`, `TestRampSeeds`, `replaced-start-preview` | As the last review asked, or as strict. The test of keys leaves one refusal to the site | |
+| `faults/run` gives a script the minutes that its header names, and runs `alone.txt` one at a time | No script of 0.6.0 has more time. Those on that list meet a quieter host, which they always asked for | Accepted |
+
+Thirty scripts went from `FORMAT5` to `FORMAT6`, and assert the same. This is by reading, and by which release each was first written for.
+
+| Does it still play its bug? | Scripts |
+|---|---|
+| Yes: the trigger is any switch of formats, or any mixed pair | `without-does-not-switch`, `old-root-opens-switched-data`, `shut-out-root-passes-for-a-follower`, `old-root-is-listed-as-recovering`, `going-back-raises-cap`, `going-back-by-the-manual`, `upgrade-of-a-site` |
+| Only without their variant for an old peer | `copy-of-machine-cut-from-roots`, `root-change-drops-other-addresses`. `restart-waits-for-epoch` needs `HOW=network` |
+| No, since this move: it needed roots of 0.5.0, which are now refused | `new-connector-shares-with-old-roots` |
+| No, nor in 0.6.0: they needed 0.4.0 or older, and show only that an upgrade or going back works | `dead-root-in-upgrade-stops-bills`, `replaced-root-loses-running-bills`, `unbilled-until-agents-upgrade`, `old-manager-never-ends-a-trial`, `agent-upgraded-again-gets-a-twin`, `clone-of-upgraded-agent-shares-floor`, `copy-and-original-both-served`, `copy-with-old-agent`, `copy-with-two-old-agents`, `late-old-announcement-twin`, `old-kept-agent-floods-leader`, `removed-roots-become-aliases`, `restore-after-recreate-floors`, `going-back-cannot-read-roots`, `going-back-leaves-kept-settings`, `last-old-root-blocks-going-back`, `replaced-root-blocks-upgrade`, `paused-old-root-crashes-after-switch`, `upgrade-floors-lockstep-job` |
 
 ## Since 0.5.0
 
