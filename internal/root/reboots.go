@@ -1,6 +1,8 @@
 package root
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"wattlease/internal/base/clock"
@@ -18,14 +20,22 @@ import (
 // any node's key could stop the cluster at any time. Its own node still refuses these roots' managers; see package datagram.
 //
 // Rolled-back roots may have been changed since, so that their list passes for the later one. A proven list counts then too, if their log went past its place without it.
+//
+// Nodes that keep their settings do not fall without a manager. If there are any, the leader soon takes the managers, and offers them nothing.
+// Their caches are then its own work, so only an operator ends the doubt.
 
 // lateCaches is how long after the doubt's end a cache with no proof can bring it back. It covers the boot of a whole machine in stages.
 const lateCaches = 30 * time.Minute
+
+// patience is how long managers and agents are heard in vain before a leader gives up on caches. Those that run are heard by then.
+const patience = 3 * time.Second
 
 // reboot is what one process of a root knows of that.
 type reboot struct {
 	heardCache bool // some manager or agent has followed an epoch
 	heard      caches
+
+	firstManager, firstAgent clock.Time // when one was first heard, or 0
 
 	recent  bool       // the doubt may come back: it ended less than lateCaches ago, and not on an operator's word
 	doubted clock.Time // when there was last a reason for it
@@ -38,14 +48,16 @@ func (c caches) passedOn() consensus.Caches {
 	return consensus.Caches{Claimed: c.claimed, Proven: c.proven}
 }
 
-func (r *Root) hearCache(m wire.Message) {
+func (r *Root) hearCache(now clock.Time, m wire.Message) {
 	b := &r.reboot
 	switch m := m.(type) {
 	case *wire.Hello:
+		b.firstManager = cmp.Or(b.firstManager, now)
 		b.heardCache, b.heard.claimed = b.heardCache || m.Leader.Epoch != 0, b.heard.claimed.Later(m.LatestRoots())
 		r.takeAsProven(m.LatestRoots()) // a manager's key could break the cap anyway
 	case *wire.Announce:
 		latest := m.Roots.Has.Later(m.Cleared)
+		b.firstAgent = cmp.Or(b.firstAgent, now)
 		b.heardCache, b.heard.claimed = b.heardCache || m.Followed != 0, b.heard.claimed.Later(latest)
 		if m.Proof != 0 && r.lacks(latest) && r.config.ProveRoots != nil && m.Proof == r.config.ProveRoots(latest) {
 			r.takeAsProven(latest)
@@ -118,9 +130,9 @@ func (r *Root) isVouchedFor() bool {
 	return r.reboot.heardCache && !r.allCaches().claimed.After(r.rootsVersion()) && r.allCaches().proven.Index <= r.state.OutvotedBy() && !r.awaitsOperator()
 }
 
-// awaitsOperator reports whether the log still lacks the proven list that raised the doubt, and nobody has confirmed since.
+// awaitsOperator reports whether caches can no longer end the doubt: they may be these roots' own, or the log lacks the proven list that raised it.
 func (r *Root) awaitsOperator() bool {
-	return !r.state.LaterRootsOverruled && r.lacks(r.state.LaterRoots)
+	return r.state.CachesSpent || !r.state.LaterRootsOverruled && r.lacks(r.state.LaterRoots)
 }
 
 func (r *Root) rootsVersion() wire.RootsVersion {
@@ -141,7 +153,7 @@ func (r *Root) hasNewDoubt() bool {
 // turnsAway reports whether a leader must answer a manager as a follower would. The manager would otherwise show a cache that it had only just been given.
 func (r *Root) turnsAway(m wire.Message) bool {
 	_, isHello := m.(*wire.Hello)
-	return isHello && (r.doubtsDisks() || r.hasNewDoubt())
+	return isHello && !r.state.CachesSpent && (r.doubtsDisks() || r.hasNewDoubt())
 }
 
 // doubtsDisks reports whether a leader must share out nothing. A manager that it took before the doubt still has its enclaves.
@@ -155,6 +167,16 @@ func (r *Root) weighReboot() {
 		ls.proposeOnDisks(state.DisksTrusted)
 	case r.hasNewDoubt(), r.state.Doubts.Has(state.DoubtDisks) && r.allCaches().proven.Index > r.state.OutvotedBy():
 		ls.proposeOnDisks(state.DisksDoubted)
+	}
+}
+
+// giveUpOnCaches has a leader in doubt take managers, if some nodes do not fall without one.
+func (r *Root) giveUpOnCaches(now clock.Time) {
+	b := &r.reboot
+	heardAll := b.firstAgent != 0 && b.firstManager != 0 && now.Sub(max(b.firstAgent, b.firstManager)) > patience
+	hasHolds := func(e *enclave) bool { return e.lease.Hold() != 0 }
+	if heardAll && r.doubtsDisks() && !r.state.CachesSpent && !r.leadership.weighing && slices.ContainsFunc(r.leader.enclaves, hasHolds) {
+		r.leadership.proposeOnDisks(state.DisksBeyondCaches)
 	}
 }
 

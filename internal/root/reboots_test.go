@@ -187,6 +187,33 @@ func TestAProvenCacheRaisesTheDoubtAtAnyTimeWhicheverRootHearsIt(t *testing.T) {
 	}
 }
 
+func TestRootsInDoubtTakeAManagerToCutNodesThatKeepTheirSettings(t *testing.T) {
+	const epoch = 2000
+	fresh := &wire.Announce{Node: "unknown", Hardware: datasheet.Hardware{ID: 7}}
+	for _, keeps := range []bool{false, true} {
+		d := newDeskFor(state.Genesis{Epoch: epoch, Limits: state.Limits{Min: 1200, Max: 3100, MinEnclave: 1}, Cap: 4400, Nodes: "n[1-2]"})
+		d.announceFrom(agentAddr, 7, 1)
+		if d.wait(time.Second); keeps {
+			d.save(state.Request{Kind: state.SetHardware, Nodes: "n[1-2]", Hold: datasheet.HoldSpec{WhenCutOff: "keep"}})
+		}
+		d.restart(true, fresh)
+		if d.wait(2 * patience); d.takesNewManager() {
+			t.Fatal("a manager was taken at once, though another may be about to show its cache")
+		}
+		if d.wait(patience); d.takesNewManager() != keeps {
+			t.Fatalf("with nodes that keep their settings (%v), the managers are %v", keeps, d.View(d.now).Managers)
+		}
+		followed := *fresh
+		followed.Followed = epoch
+		if d.restart(false, &followed); d.doubtsDisks() != keeps {
+			t.Errorf("with nodes that keep their settings (%v), a cache leaves the doubts %b", keeps, d.state.Doubts)
+		}
+		if d.save(state.Request{Kind: state.ConfirmLimits}); d.doubtsDisks() || d.state.CachesSpent {
+			t.Error("an operator's word has not ended the doubt")
+		}
+	}
+}
+
 func TestADoubtCutsAManagerThatWasTakenBeforeIt(t *testing.T) {
 	const epoch = 2000
 	d := newDeskFor(state.Genesis{Epoch: epoch, Limits: state.Limits{Min: 1200, Max: 3100, MinEnclave: 1}, Cap: 4400, Nodes: "n[1-2]"})

@@ -271,7 +271,7 @@ func (r *Root) Receive(now clock.Time, from netip.AddrPort, m wire.Message) {
 	if fromHall := m.Route().From == wire.RoleHall; fromHall != r.state.IsSite || r.holdsBack(m) { // a hall's key could sign a node's messages too
 		return
 	}
-	r.hearCache(m)
+	r.hearCache(now, m)
 	switch m := m.(type) {
 	case *wire.HallSummary:
 		if old, found := r.oldHalls[m.Hall]; found && old == m.Summary.Session {
@@ -356,6 +356,7 @@ func (r *Root) step(now clock.Time) clock.Time {
 		r.leader.placer.Managers.Before = r.favour.Silences(now)
 		r.agents.Lead(listeningLeader{r.leader})
 	}
+	r.giveUpOnCaches(now)
 	return min(r.leader.step(now), s.step(now))
 }
 

@@ -171,7 +171,7 @@ func (s *Summary) warnOfSchedule(w *warning.List) {
 			"until you have checked `wattlease limit list` and `wattlease load list`, and said `wattlease confirm`")
 	}
 	if s.Doubts.Has(state.DoubtDisks) {
-		w.Add(warning.DisksInDoubt, "a manager or an agent knows of later roots, or none that remembers the cluster has been heard since all roots rebooted, so nodes stay at their floors and no energy is measured for bills. "+
+		w.Add(warning.DisksInDoubt, "a manager or an agent knows of later roots, or none that remembers the cluster has been heard since all roots rebooted, so nodes stay at their floors. Unless some nodes have holds, managers are turned away, and no energy is measured for bills. "+
 			"If that lasts, check with `wattlease root list` that these are today's roots, and say `wattlease confirm`")
 	}
 	if !sc.Active() {

@@ -50,7 +50,7 @@ var (
 		"After a recovery, the limits and loads wait for `confirm`",
 		CapUnnamed, TokensInDoubt, CircuitsInDoubt)
 	DisksInDoubt = declare("disks_in_doubt", page,
-		"The roots may have been rolled back, and take no manager until the caches of managers and agents agree with them, or you say `confirm`",
+		"The roots may have been rolled back, and lease nothing until the caches of managers and agents agree with them, or you say `confirm`",
 		CapUnnamed, TokensInDoubt, CircuitsInDoubt, LimitsInDoubt)
 	HoldOff = declare("hold_off", page,
 		"After a recovery, nodes stay at their floors until no new agent has been heard for about 12 s",

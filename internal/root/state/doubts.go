@@ -79,14 +79,16 @@ type DiskVerdict uint8
 
 // The verdicts.
 const (
-	DisksDoubted DiskVerdict = iota + 1 // no manager or agent has shown a cache
-	DisksTrusted                        // one has by now
+	DisksDoubted      DiskVerdict = iota + 1 // no manager or agent has shown a cache
+	DisksTrusted                             // one has by now
+	DisksBeyondCaches                        // they are in doubt, and managers are taken all the same
 )
 
 func (s *State) judgeDisks(verdict DiskVerdict) {
-	if s.Doubts &^= DoubtDisks; verdict == DisksDoubted {
+	if s.Doubts &^= DoubtDisks; verdict != DisksTrusted {
 		s.Doubts |= DoubtDisks
 	}
+	s.CachesSpent = verdict == DisksBeyondCaches || verdict == DisksDoubted && s.CachesSpent
 }
 
 // OutvotedBy returns the index of the latest list of roots that a cache had proved when the disks were doubted, in this epoch, or 0.

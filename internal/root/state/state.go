@@ -127,6 +127,7 @@ type Machine struct {
 
 	LaterRoots          wire.RootsVersion `cbor:",omitzero" format:"7"`  // see OutvotedBy
 	LaterRootsOverruled bool              `cbor:",omitempty" format:"7"` // an operator has confirmed since, so the next power cut needs none
+	CachesSpent         bool              `cbor:",omitempty" format:"7"` // see DisksBeyondCaches
 
 	Rehearsal bool `cbor:",omitempty"` // it was restored for practice, and its roots exchange no datagram with anyone
 

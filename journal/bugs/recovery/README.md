@@ -28,6 +28,7 @@
 - [A cut was taken off the backup's cap](cut-taken-off-untrusted-cap.md)
 - [A recovery never ended while all nodes were dark](dark-recovery-never-ends.md)
 - [Late hellos of dead runs kept a recovery from beginning](dead-runs-block-recovery.md)
+- [Roots in doubt kept a lowering from nodes that keep their settings](doubt-keeps-a-lowering-from-kept-nodes.md)
 - [The retry of a forgotten refusal was applied](dropped-refusal-is-retried.md)
 - [An early `--accept-loss` left no leader](early-accept-loss-leaves-no-leader.md)
 - [A recovery just before the last epoch was dated up to a day ahead](epoch-a-second-ahead.md)
