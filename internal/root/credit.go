@@ -25,8 +25,8 @@ func (b *borrower) roomMade() uint64 {
 		*awaited = awaitedLoads{s.Revision, s.Schedule.Loaded}
 	}
 	awaited.watts = min(awaited.watts, s.Schedule.Loaded)
-	unproven := s.Tie.Told != nil && !s.Tie.Credit.IsKept() && b.loan.Stage() != offers.Alone && b.siteMade < awaited.revision // a site of 0.6.0 promises first
-	if unproven || awaited.watts > s.Credit()+b.loan.CanPay() {
+	promisesFirst := s.Tie.Told != nil && !s.Tie.Credit.IsKept() && b.loan.Stage() != offers.Alone // as a site of 0.6.0 does
+	if (promisesFirst || s.FallbacksAwaitSite()) && b.siteMade < awaited.revision || awaited.watts > s.Credit()+b.loan.CanPay() {
 		return 0
 	}
 	return awaited.revision

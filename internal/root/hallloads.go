@@ -225,7 +225,11 @@ func (e *enclave) tellOfLoads(now clock.Time, ping *wire.HallPing, told *wire.Ce
 	if e.unpayable(ping.Loads.WhenSilent) > 0 && !s.Schedule.MeterSeesHalls() && !e.Hall.Outside() {
 		told.Lowering = uint32(math.Ceil(s.LoweringTime(s.Slowest().Write).Seconds()))
 	}
+	takenIn := e.Hall.Outside() || s.HasTakenIn(e.Name, ping.Loads)
 	if credit.IsKept() && ping.KeepsCredit {
+		if takenIn {
+			told.RoomMade = ping.Revision
+		}
 		if told.Credit, told.Unfit = credit, max(counted-due, 0); ping.Loads.WhenSilent > 0 {
 			told.Counts = l.divideCredits(now, silentLoads, state.Worst).due(e)
 		}
@@ -237,7 +241,7 @@ func (e *enclave) tellOfLoads(now clock.Time, ping *wire.HallPing, told *wire.Ce
 	}
 	told.Counts, told.Unfit = credit.Watts, max(counted-credit.Watts, 0)
 	switch suffices := credit.Watts >= e.unpayable(counted); {
-	case e.Hall.Outside() || credit.IsKept() && suffices:
+	case e.Hall.Outside() || credit.IsKept() && suffices && (takenIn || ping.Loads.WhenSilent == ping.Loads.Metered):
 		told.RoomMade = ping.Revision
 	case !credit.IsKept() && ping.Leader == e.Manager:
 		told.RoomMade = e.provenRoom(ping, suffices)

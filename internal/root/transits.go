@@ -80,14 +80,14 @@ func (l *leader) followTransits(now clock.Time) {
 	t.fromHeadroom = floors + t.unknown.sumSince(began)
 }
 
-// mostInUse returns the most that the nodes have lately drawn above their floors, with their cushions, and what the ramp has added in that time.
+// mostInUse returns the most that the nodes have lately drawn above their floors, with their cushions and reserves, and what the ramp has added in that time.
 // Nodes that never stop moving keep wanting watts that they never get. Those must leave the ramp in the end, or others could take them in one jump.
 func (l *leader) mostInUse(now clock.Time, perSecond float64) float64 {
 	r, memory := &l.ramp, unusedHandovers*now.Sub(l.handoverBegan(now))+lease.NodeTerm
 	var inUse power.Watts
 	for _, e := range l.enclaves {
 		if t := &e.tenure.summary.Totals; e.heardLately(now) && e.Hall == nil && (e.lease.Hold() == 0 || e.stuck() == 0) {
-			inUse += min(max(t.Setting-t.Floors, 0), e.drawn+t.Setting/cushionParts)
+			inUse += min(max(t.Setting-t.Floors, 0), e.drawn+t.Setting/cushionParts) + e.whole().Reserve()
 		} else { // its nodes may draw more than it can tell
 			inUse += e.whole().Held()
 		}

@@ -57,6 +57,7 @@ type CeilingForHall struct {
 	Credit Credit
 
 	// RoomMade stands for the Credit if either side keeps none. The site has made room for the hall's loads as of this revision of the hall, but for Unfit.
+	// Beside a Credit it is about their fallbacks: the site counts those, and its later limits have their room.
 	RoomMade uint64
 }
 

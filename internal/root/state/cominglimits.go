@@ -126,7 +126,7 @@ func moreByHolds(n, amended *Node) (more power.Watts) {
 // isToCome reports whether a limit has yet to be applied in full, for the first time or again.
 func (s *State) isToCome(l *NamedLimit) bool {
 	window := s.Schedule.Window
-	return s.Format() >= Format7 && !s.Recovering && !l.Ended(window) && l.Lowest(window) > l.Watts
+	return s.Format() >= Format7 && !s.Recovering && !l.Ended(window) && (l.Lowest(window) > l.Watts || l.comesAgain(window))
 }
 
 // isAwaited reports whether some change waits for a later limit to be applied.

@@ -136,7 +136,39 @@ func (s *State) awaitRoomAtSite(before power.Watts) {
 	}
 }
 
-// AwaitsRoomAtSite reports whether the readings after the tie's RoomMade wait for a credit, or for the hall's own cuts.
+// awaitFallbacks follows a change of a hall's loads, and takes their sum at the fallbacks from before it. No credit covers a fallback
+// before it counts. So unless the base can pay it, a higher one waits for the site's word that it has taken no later limit's room.
+func (s *State) awaitFallbacks(before power.Watts) {
+	if !s.Bound() || s.Format() < Format7 {
+		return
+	}
+	tie, loads := *s.Tie, s.Schedule.LoadsForSite()
+	rose := loads.WhenSilent > before
+	if !rose && !s.FallbacksAwaitSite() {
+		return
+	}
+	left := s.AboveFloors(tie.Base.Watts) + s.Credit() - loads.WhenSilent
+	switch {
+	case loads.WhenSilent == loads.Metered && (loads.WhenSilent < before || !s.FallbacksAwaitSite()), // there is none, and no reading has overtaken one
+		loads.WhenSilent <= s.Credit(), left >= 0 && left >= s.prospects().keptAboveFloors(nil):
+		tie.FallbacksRose = 0
+	case rose:
+		tie.FallbacksRose = s.Revision
+	}
+	s.Tie = &tie
+}
+
+// FallbacksAwaitSite reports whether a hall waits for that word.
+func (s *State) FallbacksAwaitSite() bool {
+	return s.Bound() && !s.Tie.Parted && s.Tie.FallbacksRose > s.Tie.RoomMade
+}
+
+// HasTakenIn reports whether a site counts a hall's fallbacks, and has made room for them under its later limits.
+func (s *State) HasTakenIn(hall string, loads wire.Loads) bool {
+	return !s.frozen() && s.Schedule.LoadsOf(hall).WhenSilent >= loads.WhenSilent && !s.AwaitsPromises()
+}
+
+// AwaitsRoomAtSite reports whether the readings after the tie's RoomMade wait for a credit, for the hall's own cuts, or for that word.
 func (s *State) AwaitsRoomAtSite() bool {
-	return s.Bound() && !s.Tie.Parted && s.Tie.LoadsRose > s.Tie.RoomMade
+	return s.Bound() && !s.Tie.Parted && max(s.Tie.LoadsRose, s.Tie.FallbacksRose) > s.Tie.RoomMade
 }

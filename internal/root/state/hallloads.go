@@ -95,6 +95,7 @@ func (sc *Schedule) ownLoads() (count int) {
 func (s *State) hearHallLoads(reports []HallLoads) {
 	sc := &s.Schedule
 	for _, r := range reports {
+		before := *sc
 		l := Load{Name: hallLoadPrefix + r.Hall, Watts: r.Metered, Revision: s.Revision, Read: r.Read}
 		if r.WhenSilent > r.Metered {
 			l.Fallback = r.WhenSilent
@@ -113,5 +114,6 @@ func (s *State) hearHallLoads(reports []HallLoads) {
 			sc.Loads = without(sc.Loads, l.Name)
 		}
 		s.updateCeiling()
+		s.awaitPromises(&before)
 	}
 }

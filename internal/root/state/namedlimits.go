@@ -89,6 +89,11 @@ func (t *Times) Ended(window calendar.Period) bool {
 	return !found
 }
 
+// comesAgain reports whether a daily limit starts at some time after a window.
+func (t *Times) comesAgain(window calendar.Period) bool {
+	return t.Daily != nil && slices.ContainsFunc(t.Periods(window.Until), func(p calendar.Period) bool { return p.From > window.Until })
+}
+
 // Lowest returns the least that the limit allows anywhere in a window, its ramps included, or power.Max.
 func (l *NamedLimit) Lowest(window calendar.Period) power.Watts {
 	lowest := l.Rise.at(window.From, l.Ramp)

@@ -3,6 +3,7 @@ package state
 import (
 	"slices"
 
+	"wattlease/internal/base/calendar"
 	"wattlease/internal/base/power"
 )
 
@@ -19,15 +20,26 @@ type Promise struct {
 
 func (p Promise) name() string { return p.Limit }
 
-// promise comes before a limit is saved. One that has no room for all holds keeps only what was promised of the limit that it replaces.
+// promise comes before a limit is saved, and at each start of a daily one. No change ends a promise. One that is lowered beyond
+// its room keeps the old promise until it is applied, since its change is not called enforced before.
 func (s *State) promise(l *NamedLimit) {
 	sc := &s.Schedule
 	switch p, found := find(sc.Promises, l.Name); {
 	case s.Format() < Format7:
-	case !s.prospects().mayBeBroken(l):
+	case found && l.Lowest(sc.Window) <= l.Watts || !s.prospects().mayBeBroken(l):
 		sc.Promises = with(sc.Promises, Promise{l.Name, l.Watts, p.Taken})
-	case found && sc.undoesComing(l):
-		sc.Promises = without(sc.Promises, l.Name)
+	case found:
+		sc.Promises = with(sc.Promises, Promise{l.Name, max(l.Watts, p.Watts), p.Taken})
+	}
+}
+
+// promiseStarted follows a new window, and takes the last.
+func (s *State) promiseStarted(before calendar.Period) {
+	sc := &s.Schedule
+	for i := range sc.Limits {
+		if l := &sc.Limits[i]; l.touches(sc.Window) && !l.touches(before) && l.comesAgain(sc.Window) {
+			s.promise(l)
+		}
 	}
 }
 
@@ -183,6 +195,11 @@ func (s *State) prunePromises() (first uint64) {
 		}
 	}
 	return first
+}
+
+// AwaitsPromises reports whether the leases have yet to follow some load that has taken a promised limit's room.
+func (s *State) AwaitsPromises() bool {
+	return slices.ContainsFunc(s.Schedule.Promises, func(p Promise) bool { return p.Taken != 0 })
 }
 
 // keepsPromises reports whether the leases leave every promised limit its room.

@@ -124,8 +124,9 @@ func (s *State) request(r *Request) Result {
 		r.newTerms = r.Kind == SetLoad && s.changesTerms(r)
 		r.was = s.former(r)
 		schedule := s.Schedule
-		if change(); r.Kind == SetLoad {
+		if change(); r.Kind == SetLoad || r.Kind == RemoveLoad {
 			s.awaitPromises(&schedule)
+			s.awaitFallbacks(schedule.LoadsForSite().WhenSilent)
 		}
 		s.awaitPriority(r)
 		s.keepPins(r)

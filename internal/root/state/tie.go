@@ -47,6 +47,8 @@ type Tie struct {
 	LoadsRose uint64 `cbor:",omitempty" format:"6"` // the revision of the last reading that passed the hall's credit
 	RoomMade  uint64 `cbor:",omitempty" format:"6"` // the site's feed has room for the loads up to this revision
 
+	FallbacksRose uint64 `cbor:",omitempty" format:"7"` // the revision of the last fallback that the base cannot pay
+
 	Outgrown []uint32 `cbor:",omitempty" format:"7"` // the Digests of the last keys that spares have replaced
 
 	LastWord wire.HallTerms `cbor:",omitzero"` // in a FormerTie: the terms with which it left, if the site has heard that
@@ -83,7 +85,7 @@ func (s *State) awaitTie(kind Kind, repeats bool) {
 // awaitsSite reports whether p is a joining or a leaving that is not over.
 func (s *State) awaitsSite(p Pending) bool {
 	if p.Kind == JoinSite {
-		return !s.Tie.Settled || s.Format() >= Format5 && (s.Tie.Unanswered || !s.floorsFitBase() || s.floors.overdrawn > 0)
+		return !s.Tie.Settled || s.FallbacksAwaitSite() || s.Format() >= Format5 && (s.Tie.Unanswered || !s.floorsFitBase() || s.floors.overdrawn > 0)
 	}
 	return p.Kind == LeaveSite && s.Tie != nil && !s.Tie.Parted
 }
@@ -244,13 +246,16 @@ func (s *State) updateTie(u *TieUpdate) {
 	if u == nil || s.Tie == nil || u.Joined != s.Tie.Joined {
 		return
 	}
-	tie := s.Tie.After(u, s.Revision)
+	tie, wasJoining := s.Tie.After(u, s.Revision), s.Tie.Joining
 	s.Tie = &tie
 	s.leasesFit = u.Fit != nil && *u.Fit <= s.FitWord()
 	tie.Settled, tie.Parted = tie.Settled || s.leasesFit, tie.Parted || u.Parted && tie.Settled
 	tie.New, tie.Found = tie.New && !tie.Settled, tie.Found && !tie.Settled
 	if u.Left && tie.Leaving && (tie.Settled || s.Format() < Format5) {
 		s.endTieWithLastWord()
+	}
+	if wasJoining {
+		s.awaitFallbacks(0)
 	}
 }
 

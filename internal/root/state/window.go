@@ -116,8 +116,10 @@ func (s *State) advanceTime(now calendar.Period) {
 	if window := s.WindowAt(sc.Now); window != sc.Window {
 		sc.carryRamps(window)
 		s.countDown(window)
+		before := sc.Window
 		sc.Window = window
 		s.applySchedule()
+		s.promiseStarted(before)
 		s.markMissed()
 	}
 }

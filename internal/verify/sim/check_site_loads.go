@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -17,9 +18,11 @@ type watchedLoads map[string][]watchedReading
 
 type watchedReading struct {
 	watts    power.Watts
+	worst    power.Watts // once its meter is silent
 	revision uint64
 	saved    clock.Time
 	enforced bool
+	judged   bool // takeNewFallback has seen it enforced
 }
 
 // follow takes each entry. A recovery may have lost any reading.
@@ -30,7 +33,8 @@ func (loads watchedLoads) follow(w *world, command state.Command, result state.R
 		clear(loads)
 	case r == nil || result != state.Result{Revision: s.Revision}:
 	case r.Kind == state.SetLoad:
-		loads[r.Name] = append(loads[r.Name], watchedReading{watts: r.Watts, revision: s.Revision, saved: w.now})
+		worst := max(r.Watts, *cmp.Or(r.Terms.Fallback, &r.Watts))
+		loads[r.Name] = append(loads[r.Name], watchedReading{watts: r.Watts, worst: worst, revision: s.Revision, saved: w.now})
 	case r.Kind == state.RemoveLoad:
 		delete(loads, r.Name)
 	}
@@ -53,6 +57,33 @@ func (loads watchedLoads) sum(counts func(watchedReading) bool) (sum power.Watts
 		sum += watts
 	}
 	return sum
+}
+
+// worst is like sum, for the fallbacks that are called enforced.
+func (loads watchedLoads) worst() (sum power.Watts) {
+	for _, readings := range loads {
+		var watts power.Watts
+		for _, r := range readings {
+			if r.enforced || r.worst < watts {
+				watts = r.worst
+			}
+		}
+		sum += watts
+	}
+	return sum
+}
+
+// takeNewFallback reports whether a fallback above all earlier ones has been called enforced since the last call.
+func (loads watchedLoads) takeNewFallback() (found bool) {
+	for _, readings := range loads {
+		var before power.Watts
+		for i := range readings {
+			r := &readings[i]
+			found = found || r.enforced && !r.judged && r.worst > max(before, r.watts)
+			r.judged, before = r.enforced, max(before, r.worst)
+		}
+	}
+	return found
 }
 
 // highest adds up the highest reading of each load that a later one has not yet had the time to replace.

@@ -107,3 +107,63 @@ func TestOneHoldInAHallTakesOnlyItsOwnRangeOfALaterLimit(t *testing.T) {
 	s.enforce(s.limitAhead("", 2*hallBase+usualRange.Span()+500))
 	s.save(state.Request{Kind: state.AddHall, Name: "north", Watts: 500})
 }
+
+func TestAHallsFallbackWaitsForTheRoomOfItsSitesLaterLimit(t *testing.T) {
+	s := newSiteScript(t, "ideal", 0)
+	s.east.holding = true
+	s.enforce(s.limitAhead("", hallBase+siteCap/2+200))
+	hold := s.askOf(s.east, state.Request{Kind: state.SetHardware, Nodes: "n[1-4]", Hold: datasheet.KeepSetting.Spec()}).Revision
+	if !s.isEnforcedIn(s.east, hold) {
+		t.Fatal("the hold waits")
+	}
+	s.reach(siteCap/2, siteCap/2)
+	heal := s.lose(s.between(processesOf(s.east.world.nodes), processesOf(s.east.managers), false))
+	s.wait(loweringLimit)
+	fallback := s.askOf(s.west, loadOf(1, 600, hallSpare+500)).Revision
+	if s.isEnforcedIn(s.west, fallback) {
+		t.Fatal("it is called enforced")
+	}
+	if heal(); !s.isEnforcedIn(s.west, fallback) {
+		t.Fatal("it waits for good")
+	}
+}
+
+func TestAHallThatIsCutOffEnforcesOnlyAFallbackThatFitsItsBaseOrThatItsSiteKnows(t *testing.T) {
+	s := newSiteScript(t, "ideal", 0)
+	enforces := func(watts, fallback power.Watts) bool {
+		return s.isEnforcedIn(s.east, s.askOf(s.east, loadOf(watts, 600, fallback)).Revision)
+	}
+	if !enforces(1, hallSpare+500) {
+		t.Fatal("a fallback waits for a site that has room")
+	}
+	s.lose(s.site.link(s.east))
+	switch s.wait(loweringLimit); {
+	case !enforces(100, hallSpare+500):
+		t.Fatal("a reading under a known fallback waits")
+	case enforces(100, hallSpare+600):
+		t.Fatal("a fallback that nobody has room for is called enforced")
+	case !enforces(100, hallSpare):
+		t.Fatal("a fallback that fits the base waits")
+	}
+}
+
+func TestNoChangeOfADailyLimitEndsItsPromise(t *testing.T) {
+	for name, change := range map[string]struct {
+		after time.Duration
+		by    power.Watts
+	}{
+		"a raise before its hours": {0, 100}, "a raise in them": {12 * time.Second, 100}, "a lowering in them": {12 * time.Second, -100}, "a lowering before them": {0, -100},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newHoldScript(t, "n1", datasheet.KeepSetting)
+			start := s.seconds()
+			s.enforce(state.Request{Kind: state.AddLimit, Name: "peak", Watts: 4*lowest + 2000, Times: dailyFrom(s.wallTime().Add(12*time.Second), 3)})
+			s.enforce(loadOf(1200, 600, 0))
+			s.wait(change.after)
+			s.save(state.Request{Kind: state.ChangeLimit, Name: "peak", Watts: 4*lowest + 2000 + change.by, Times: &state.Times{}})
+			s.waitUntil(start + 18)
+			s.demandOfPair(1, 800+change.by)
+			s.demandOfPair(3, 2000)
+		})
+	}
+}

@@ -18,3 +18,14 @@ func TestANodeThatFallsSilentAsItMovesKeepsItsWattsOnARamp(t *testing.T) {
 		t.Errorf("the draw went from %v to %v", before, s.draw())
 	}
 }
+
+func TestAMoveLeavesAQuarantinesReserveOnTheRamp(t *testing.T) {
+	s := newReserveScript(t, "ideal", capOf(4000))
+	s.enforce(capOf(ample + 2000))
+	s.wait(5 * time.Second)
+	s.save(slowRamp)
+	if s.wait(15 * time.Second); !s.anyQuarantine() {
+		t.Fatal("there is no quarantine")
+	}
+	s.demandDrawBack(func() { s.save(moveOf("n4", "e001")) })
+}
