@@ -163,7 +163,7 @@ func TestNoChangeOfADailyLimitEndsItsPromise(t *testing.T) {
 			s.save(state.Request{Kind: state.ChangeLimit, Name: "peak", Watts: 4*lowest + 2000 + change.by, Times: &state.Times{}})
 			s.waitUntil(start + 18)
 			s.demandOfPair(1, 800+change.by)
-			s.demandOfPair(3, 2000)
+			s.demandOfPair(3, 2000-change.by)
 		})
 	}
 }
