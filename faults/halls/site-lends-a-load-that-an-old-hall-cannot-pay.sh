@@ -7,8 +7,8 @@
 # shellcheck source=/dev/null
 source "$(dirname "$0")/hallslib.sh"
 site 300kW; WL=$FORMAT6 OWN=400kW bare a 1 64; WL=$FORMAT6 busy a 'a[001-064]' 3kW; bare b 2 64; busy b 'b[001-064]' 3kW; heard a b; admit a 120kW; admit b 90kW
-[ -n "${CONTROL:-}" ] || must site limit add dr 215kW --from +24h
-must a node set 'a[001-064]' --when-cut-off keep
+must a node set 'a[001-064]' --when-cut-off keep # first, as a hall that gets holds after the limit is cut for it at once
+[ -n "${CONTROL:-}" ] || must site limit add dr 215kW --from +24h --no-wait
 { within 30 settings_are '>= 298000' && within 30 kw_is a '>= 148' && throughout 3 kw_is a '>= 148'; } || unfit "the halls do not share the cap"
 pid=PID_aagent; kill -KILL "${!pid}"; sleep 6
 kw_is a '>= 148' || unfit "a's nodes do not keep their settings"

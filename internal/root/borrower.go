@@ -205,7 +205,7 @@ func (b *borrower) update() *state.TieUpdate {
 		u.Linger = &linger
 	}
 	if s.AwaitsFit() && b.fitted != s.Revision && b.loan.Fits() && b.hasRoomForDistrust() {
-		u.Fit = new(s.FitWord())
+		u.Fit = b.fitWord()
 	}
 	if b.roots.Replaces(s.Tie.Listed) {
 		u.Roots = new(b.roots)
@@ -219,6 +219,18 @@ func (b *borrower) update() *state.TieUpdate {
 	return new(u)
 }
 
+// fitWord returns the value for an update's Fit, or nil. Floors that wait for a quarantine do not keep a hall from settling.
+func (b *borrower) fitWord() *power.Watts {
+	s := b.leader.state
+	switch lent := s.LentRaises().Watts; {
+	case lent == 0 || b.loan.CoversRaises():
+		return new(s.FitWord() - lent)
+	case !s.Tie.Settled:
+		return new(s.FitWord())
+	}
+	return nil
+}
+
 // applied takes in an entry's word on the site, if it has one.
 func (b *borrower) applied(u *state.TieUpdate) {
 	if b == nil || u == nil {
@@ -229,7 +241,7 @@ func (b *borrower) applied(u *state.TieUpdate) {
 	}
 	b.leader.due = b.leader.passed // a new base must be divided before the kernel fits the offers to it
 
-	if s := b.leader.state; u.Fit != nil && *u.Fit <= s.FitWord() { // or the same entry has left less room, and the word must be given again
+	if s := b.leader.state; u.Fit != nil && *u.Fit <= s.FitWord()-s.LentRaises().Watts { // or the same entry has left less room, and the word must be given again
 		b.fitted = s.Revision
 	}
 }

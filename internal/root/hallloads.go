@@ -62,6 +62,7 @@ func (e *enclave) loads(now clock.Time) wire.Loads {
 		loads.Margin = 0
 	}
 	if e.sendsNoPings(now) {
+		loads.WhenSilent = max(loads.WhenSilent, e.tenure.rival.loads.WhenSilent) // a restore speaks for the hall only once it is confirmed
 		loads.Counted = loads.WhenSilent
 	}
 	return loads

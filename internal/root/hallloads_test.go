@@ -7,6 +7,7 @@ import (
 
 	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/wire"
+	"wattlease/internal/root/offers"
 	"wattlease/internal/root/state"
 )
 
@@ -80,5 +81,15 @@ func TestASiteServesNoLeaderOfAHallWhosePingIsTooOld(t *testing.T) {
 	}
 	if takesOffice(old) || !takesOffice(wire.Session{Manager: 1, Run: 3}) {
 		t.Errorf("the hall's leader is %+v", d.state.Enclave(ping.Hall).Manager)
+	}
+}
+
+func TestASiteCountsTheLoadsOfARestoredHallThatAwaitsItsConfirmation(t *testing.T) {
+	d, ping := meteredSite(1)
+	ping.Leader.Run++
+	ping.Loads = wire.Loads{Metered: 4000, Counted: 4000, WhenSilent: 4000}
+	d.ping(ping)
+	if d.wait(2 * offers.GiveUpAfter); d.state.Schedule.LoadsOf(ping.Hall).Counted != 4000 {
+		t.Errorf("the site counts %+v", d.state.Schedule.LoadsOf(ping.Hall))
 	}
 }

@@ -130,6 +130,7 @@ type rival struct {
 	// A site learns these from the pings of a hall's copies.
 	elsewhere bool         // some copy has none of the hall's roots, and was not told to join
 	heir      wire.Session // the last copy of which that is not so
+	loads     wire.Loads   // that copy's
 }
 
 // isElsewhere reports whether a copy must be taken for a rehearsal.
@@ -265,7 +266,8 @@ func (e *enclave) hearPing(now clock.Time, m *wire.HallPing, pong *wire.HallPong
 	case elsewhere:
 		e.tenure.rival.elsewhere = true
 	default:
-		e.tenure.rival.heir = m.Leader
+		e.leader.news = e.leader.news || m.Loads != e.tenure.rival.loads
+		e.tenure.rival.heir, e.tenure.rival.loads = m.Leader, m.Loads
 	}
 }
 

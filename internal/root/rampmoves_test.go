@@ -2,7 +2,9 @@ package root
 
 import (
 	"testing"
+	"time"
 
+	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/offers"
 	"wattlease/internal/root/state"
@@ -30,5 +32,20 @@ func TestOneMoveHidesNoOtherFromARamp(t *testing.T) {
 	}
 	if l.ramp.transits.sum() != 4700 {
 		t.Errorf("%v are in transit", l.ramp.transits.sum())
+	}
+}
+
+// The nodes of a parallel job wait for each other, so they draw less than they need. Each cut to their draw would lower that again.
+func TestARampKeepsWantedWattsThatAreNotDrawnUnlessSomeAreInTransit(t *testing.T) {
+	for leaving, keeps := range map[power.Watts]bool{0: true, 1: false} {
+		d := newRampDesk()
+		for number := uint64(2); number < 150; number++ {
+			totals := wire.Totals{Floors: 2400, Setting: 4400, Answering: 2}
+			d.summarize(wire.Summary{Renewal: wire.Renewal{Number: number}, Uses: stuck(2000), Totals: totals, Drawn: 500, Leaving: leaving})
+			d.wait(100 * time.Millisecond)
+		}
+		if allowed := d.leader.allowance(0).Headroom; allowed >= 2000 != keeps {
+			t.Errorf("with %v in transit, the ramp allows %v", leaving, allowed)
+		}
 	}
 }

@@ -46,6 +46,7 @@ type Books struct {
 	wiring   uint64      // the state's Wiring, when its circuits were last followed
 	spare    power.Watts // the state's Spare
 	paid     power.Watts // its PaidFromLoan
+	lent     state.LentRaises
 	reserves reserves
 	promises promises
 	owesBase bool // the hall has told its site that it knows its first base, and has yet to take that
@@ -116,7 +117,7 @@ func (b *Books) Follow() {
 	}
 	machine.setHeadroom(b.state.Headroom())
 	b.spare, b.owesBase = b.state.Spare(), b.state.Tie != nil && b.state.Tie.Awaited.Watts != 0
-	if b.paid = b.state.PaidFromLoan(); b.loan != nil {
+	if b.paid, b.lent = b.state.PaidFromLoan(), b.state.LentRaises(); b.loan != nil {
 		b.loan.recount()
 	}
 }

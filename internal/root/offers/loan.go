@@ -123,7 +123,16 @@ func (l *Loan) Room() power.Watts {
 	return l.allowed()
 }
 
-func (l *Loan) allowed() power.Watts { return max(l.books.spare+l.newest.watts-l.books.paid, 0) }
+func (l *Loan) allowed() power.Watts {
+	room := l.books.spare + l.newest.watts - l.books.paid
+	if l.CoversRaises() {
+		room -= l.books.lent.Watts
+	}
+	return max(room, 0)
+}
+
+// CoversRaises reports whether the loan has room for the distrusted devices beside the floors that wait. The leases then make room for those too.
+func (l *Loan) CoversRaises() bool { return l.newest.watts >= l.books.lent.Loan }
 
 // Holding returns the most that the hall may have above its base without a newer offer.
 func (l *Loan) Holding() power.Watts {

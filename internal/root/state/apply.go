@@ -114,7 +114,7 @@ func (s *State) ApplyOutliving(fault bookkeeping.Fault, index uint64, c Command)
 	s.followBounds(s.touched)
 	fault.Survives(func() { s.logCeilings(&was, c.Clock) }) // if it fails, that time has no ceiling on record
 	s.keepBook(fault, &c)
-	s.touched, s.leasesFit = nil, false
+	s.touched, s.leasesFit, s.raisesFit = nil, false, false
 	return result
 }
 

@@ -178,7 +178,9 @@ func TestALaterLimitKeepsItsRoomUntilItsStart(t *testing.T) {
 	wantRoom(150)
 	change(140, 300) // this change waits, but the first stays enforced
 	wantRoom(150)
-	change(160, 300)
+	change(160, 300) // and so it does under a higher limit
+	wantRoom(160)
+	change(200, 300)
 	wantRoom(0)
 }
 
@@ -195,7 +197,10 @@ func TestADailyLimitKeepsItsRoomOnEveryDay(t *testing.T) {
 	if a.tell(Update{Now: secondsIn(2 * day)}); len(a.Shortfalls(power.Max)) != 1 {
 		t.Fatal("its third period has lost its room")
 	}
-	if a.ask(Request{Kind: RemoveLimit, Name: "peak", Now: secondsIn(2 * day)}, ""); len(a.Schedule.Promises) != 0 {
+	if a.tell(Update{Now: secondsIn(2*day + 630)}); len(a.Shortfalls(power.Max)) != 1 {
+		t.Fatal("during its third period, the fourth has lost its room")
+	}
+	if a.ask(Request{Kind: RemoveLimit, Name: "peak", Now: secondsIn(3 * day)}, ""); len(a.Schedule.Promises) != 0 {
 		t.Fatal("its promise has outlasted it")
 	}
 }

@@ -77,6 +77,7 @@ type State struct {
 	format     Format           // see State.Format
 	proofs     proofs
 	leasesFit  bool // the entry being applied says that a hall's leases fit its base and its loan
+	raisesFit  bool // also beside all floors that wait
 
 	unlimitedIfOn map[string]power.Watts // the Unlimited of machines that are said to be off, by name
 }

@@ -117,12 +117,31 @@ func (s *State) PaidFromLoan() power.Watts {
 	return max(s.Uncredited()-s.AboveFloors(s.Tie.Base.Watts), 0)
 }
 
-// FitWord returns the value for a TieUpdate's Fit.
+// FitWord returns the value for a TieUpdate's Fit. Floors rise only on a word that is lower by the Watts of the LentRaises.
 func (s *State) FitWord() power.Watts {
 	if !s.Bound() {
 		return power.Max
 	}
 	return s.AboveFloors(s.Tie.Base.Watts)
+}
+
+// LentRaises are waiting floors for which a hall's base keeps no watts, as those are needed for the test of a quarantine.
+type LentRaises struct {
+	Watts power.Watts
+	Loan  power.Watts // with which the hall has room for both
+}
+
+// LentRaises returns the hall's. Loan is also set if only the quarantine needs one.
+func (s *State) LentRaises() LentRaises {
+	if !s.Bound() || !s.FloorsWait() || !s.floors.distrusts() || s.Format() < Format7 {
+		return LentRaises{}
+	}
+	base, sound := s.Tie.Base.Watts, s.floors
+	sound.untested = 0
+	return LentRaises{
+		Watts: s.AboveFloors(base) - s.roomBeside(base, sound),
+		Loan:  max(-s.baseRoom(Now).Beside(s.mayDraw(budget{floorSums: s.floors}).OnceRaised), 0),
+	}
 }
 
 // Terms returns what the site must know of a hall, but for whether it has left.
@@ -197,7 +216,7 @@ func (s *State) baseRoom(when Outlook) Room {
 }
 
 // baseHasRoom reports whether the entry being applied may reserve floors, as far as the site goes.
-func (s *State) baseHasRoom() bool { return !s.Bound() || s.leasesFit && s.floorsFitBase() }
+func (s *State) baseHasRoom() bool { return !s.Bound() || s.raisesFit && s.floorsFitBase() }
 
 // checkBaseGrowth refuses a request that makes a hall's floors need more than its base.
 func (s *State) checkBaseGrowth(r rise) *Refusal {
@@ -249,6 +268,7 @@ func (s *State) updateTie(u *TieUpdate) {
 	tie, wasJoining := s.Tie.After(u, s.Revision), s.Tie.Joining
 	s.Tie = &tie
 	s.leasesFit = u.Fit != nil && *u.Fit <= s.FitWord()
+	s.raisesFit = s.leasesFit && *u.Fit <= s.FitWord()-s.LentRaises().Watts
 	tie.Settled, tie.Parted = tie.Settled || s.leasesFit, tie.Parted || u.Parted && tie.Settled
 	tie.New, tie.Found = tie.New && !tie.Settled, tie.Found && !tie.Settled
 	if u.Left && tie.Leaving && (tie.Settled || s.Format() < Format5) {

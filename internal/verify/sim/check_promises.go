@@ -102,18 +102,23 @@ func (c *siteChecker) checkPromises(settle time.Duration) {
 		if e := c.record(h); e != nil && h.joined != 0 {
 			own := h.theCap()
 			kept += max(own.floors+own.kept-max(e.Hall.Floors(), own.floors), 0)
-			worst += own.floors + own.kept + h.loads.worst() - h.everFound
+			if worst += own.floors + own.kept - h.everFound; h.isMember() {
+				worst += h.loads.worst()
+			}
 			excused, distrusted = excused || h.outOfReach() > own.needed, distrusted || h.hasDistrustedDevice()
 		}
 	}
 	loads := c.loads.sum(func(watchedReading) bool { return true })
 	c.promises.check(c.world, "", kept, c.state.Floors()+loads, excused || distrusted, loweringLimit+settle)
 	for _, h := range c.halls {
-		if h.loads.takeNewFallback() && h.joined != 0 && kept > 0 && !distrusted && !c.inDoubt {
+		if h.loads.takeNewFallback() && h.isMember() && kept > 0 && !distrusted && !c.inDoubt {
 			c.checkFallback(h, worst+c.loads.worst())
 		}
 	}
 }
+
+// isMember reports whether the hall has joined, and has not left since.
+func (h *watchedHall) isMember() bool { return h.joined != 0 && h.left.Serial == 0 }
 
 // checkFallback has no excuse for silent nodes, since a hall's higher fallback must stay pending over those.
 func (c *siteChecker) checkFallback(h *watchedHall, worst power.Watts) {

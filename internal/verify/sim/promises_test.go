@@ -79,26 +79,6 @@ func TestAHallsNewHoldWaitsUntilItsLoanFitsALaterLimitOfItsSite(t *testing.T) {
 	s.reach(hallBase+300, siteCap-hallBase-300)
 }
 
-func TestAHallsLoadWaitsForTheRoomOfItsSitesLaterLimit(t *testing.T) {
-	s := newSiteScript(t, "ideal", 0)
-	s.east.holding = true
-	s.enforce(s.limitAhead("", hallBase+siteCap/2+200))
-	hold := s.askOf(s.east, state.Request{Kind: state.SetHardware, Nodes: "n[1-4]", Hold: datasheet.KeepSetting.Spec()}).Revision
-	if !s.isEnforcedIn(s.east, hold) {
-		t.Fatal("the hold waits")
-	}
-	s.reach(siteCap/2, siteCap/2)
-	heal := s.lose(s.between(processesOf(s.east.world.nodes), processesOf(s.east.managers), false))
-	s.wait(loweringLimit)
-	reading := s.read(s.west, hallSpare+500)
-	if s.isEnforcedIn(s.west, reading) {
-		t.Fatal("it is called enforced")
-	}
-	if heal(); !s.isEnforcedIn(s.west, reading) {
-		t.Fatal("it waits for good")
-	}
-}
-
 func TestOneHoldInAHallTakesOnlyItsOwnRangeOfALaterLimit(t *testing.T) {
 	s := newSiteScript(t, "ideal", 0)
 	s.east.holding = true
@@ -108,23 +88,51 @@ func TestOneHoldInAHallTakesOnlyItsOwnRangeOfALaterLimit(t *testing.T) {
 	s.save(state.Request{Kind: state.AddHall, Name: "north", Watts: 500})
 }
 
-func TestAHallsFallbackWaitsForTheRoomOfItsSitesLaterLimit(t *testing.T) {
-	s := newSiteScript(t, "ideal", 0)
+// hangEastBesideLaterLimit leaves the limit 200 W beyond west's base and what east's silent nodes keep.
+func (s *siteScript) hangEastBesideLaterLimit() {
+	s.t.Helper()
 	s.east.holding = true
 	s.enforce(s.limitAhead("", hallBase+siteCap/2+200))
 	hold := s.askOf(s.east, state.Request{Kind: state.SetHardware, Nodes: "n[1-4]", Hold: datasheet.KeepSetting.Spec()}).Revision
 	if !s.isEnforcedIn(s.east, hold) {
-		t.Fatal("the hold waits")
+		s.t.Fatal("the hold waits")
 	}
 	s.reach(siteCap/2, siteCap/2)
-	heal := s.lose(s.between(processesOf(s.east.world.nodes), processesOf(s.east.managers), false))
+	s.lose(s.between(processesOf(s.east.world.nodes), processesOf(s.east.managers), false))
 	s.wait(loweringLimit)
-	fallback := s.askOf(s.west, loadOf(1, 600, hallSpare+500)).Revision
-	if s.isEnforcedIn(s.west, fallback) {
-		t.Fatal("it is called enforced")
-	}
-	if heal(); !s.isEnforcedIn(s.west, fallback) {
-		t.Fatal("it waits for good")
+}
+
+func TestAHallsLoadWaitsForTheRoomOfItsSitesLaterLimit(t *testing.T) {
+	for name, change := range map[string]func(*siteScript) (*watchedHall, state.Result){
+		"a reading": func(s *siteScript) (*watchedHall, state.Result) {
+			return s.west, s.askOf(s.west, loadOf(hallSpare+500, 600, 0))
+		},
+		"a fallback": func(s *siteScript) (*watchedHall, state.Result) {
+			return s.west, s.askOf(s.west, loadOf(1, 600, hallSpare+500))
+		},
+		"a fallback that only silent nodes could pay": func(s *siteScript) (*watchedHall, state.Result) {
+			s.lose(s.site.link(s.east))
+			return s.east, s.askOf(s.east, loadOf(0, 600, hallSpare))
+		},
+		"a joining with a fallback": func(s *siteScript) (*watchedHall, state.Result) {
+			if !s.west.carryOut(state.Request{Kind: state.LeaveSite}) {
+				s.t.Fatal("the hall has not left")
+			}
+			s.askOf(s.west, loadOf(1, 600, hallSpare+500))
+			return s.west, s.askOf(s.west, state.Request{Kind: state.JoinSite, Ticket: s.ticket(s.west.name)})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSiteScript(t, "ideal", 0)
+			s.hangEastBesideLaterLimit()
+			hall, result := change(s)
+			if s.isEnforcedIn(hall, result.Revision) {
+				t.Fatal("it is called enforced")
+			}
+			if s.site.healAll(); !s.isEnforcedIn(hall, result.Revision) {
+				t.Fatal("it waits for good")
+			}
+		})
 	}
 }
 

@@ -196,3 +196,23 @@ func TestAFloorThatWaitsForAQuarantineLeavesRoomForItsTest(t *testing.T) {
 		t.Errorf("the floor still waits: %s", s.potentials())
 	}
 }
+
+func TestAFloorBesideAQuarantineInAHallRisesOnlyIntoRoomThatWasMade(t *testing.T) {
+	for name, loan := range map[string]power.Watts{"the site can lend it": 2000, "it cannot": 1100} {
+		t.Run(name, func(t *testing.T) {
+			s, stuck, obey := newSiteTrialScript(t)
+			s.enforce(state.Request{Kind: state.SetCap, Watts: 2*hallBase + loan})
+			s.wait(5 * time.Second)
+			floor := s.askOf(s.east, floorOf("n3", lowest+700)).Revision
+			enforced := func() bool { return s.east.log.state.Enforced(floor) }
+			if s.await(20*time.Second, enforced) != (loan >= highest-lowest+700-hallSpare) {
+				t.Fatalf("the floor is enforced: %v", enforced())
+			}
+			obey()
+			if s.setDemand(stuck, highest); !s.await(time.Minute, enforced) {
+				t.Errorf("the floor still waits: %s", s.east.potentials())
+			}
+			s.verdict()
+		})
+	}
+}
