@@ -27,6 +27,17 @@ A load is enforced once the ledger fits. A hall gives no node a new hold until t
 At first a daily limit was weighed again after each period, so that one load would not hold nodes back for good. An independent test, by a model, then passed it by 17 and 78 kW on the second day (`daily-limit-loses-its-room-on-the-second-day`).
 A promise now lasts as long as its limit, which also took less code.
 
+A change of the limit once ended its promise too, and a hall's fallback was never weighed. [Both are fixed](bugs/enforced/fallbacks-and-changes-take-a-promised-room.md).
+
+## A daily limit that never has room
+
+It is called enforced once its first period is met. Nodes that hang before a later period can then pass that. This is open, since both ways out are worse on real nodes, which all have holds.
+
+| Option | Why not |
+|---|---|
+| Promise it from its first period on | A node may hang at any moment and keep its setting for good. So the machine would be held to the limit all day, and nobody could have a daily limit |
+| Never call it enforced | Programs that follow the docs of 0.6.0 wait for that word |
+
 ## Costs
 
 - Other nodes in an enclave with a hold are cut with it, until the limit starts, and under a daily limit all day. If every enclave has one, the whole machine may sit near its floors. `later_limit_binds` says so, and how to end it.

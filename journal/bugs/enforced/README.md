@@ -21,6 +21,7 @@
 - [Four more ways past a device that ignores its grants](enforced-before-sensors-again.md)
 - [A lowering was "enforced" before any sensor could object](enforced-before-sensors.md)
 - [A ramp, and a priority given at a start, were enforced once saved](enforced-once-saved.md)
+- [A hall's fallback, or a change of the limit itself, took a promised room](fallbacks-and-changes-take-a-promised-room.md)
 - [Healthy slow devices were named as departing](false-departing.md)
 - [A mended device stayed at its floor](gain-learned-from-disobedience.md)
 - [An import of circuits that was partly undone was "enforced"](import-partly-undone.md)

@@ -23,6 +23,7 @@
 - [Under a ramp, hung nodes with a hold sent the healthy ones to their floors](hold-under-ramp-floors-others.md)
 - [Hung nodes that could not leave switched the ramp off](hung-leavers-switch-the-ramp-off.md)
 - [Under a ramp, a moved job had to earn its watts again](moved-high-job-climbs-slowly.md)
+- [Under a ramp, each move cost busy nodes the quarantines' reserves](one-move-takes-reserves-off-the-ramp.md)
 - [An outage that ended one lease swung another enclave's nodes](outage-of-one-lease-swings-ramp.md)
 - [Under a ramp, `keep` nodes dip when the roots return](ramp-cuts-keeping-nodes-at-return.md)
 - [A ramp was called enforced over devices in quarantine](ramp-enforced-over-a-quarantine.md)

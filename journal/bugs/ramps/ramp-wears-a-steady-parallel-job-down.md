@@ -10,4 +10,4 @@
 
 **Still open.** In the simulator such a job sinks whether or not the bound applies: to 2.1 kW on `bmc` with 2% of noise, as on 41bfba6f, and to 1.4 kW on `inband` with 1%. On real processes it sinks to 1.45 kW on `inband` within 10 s, under 0.6.0 too (`ramp-wears-a-job-on-quick-devices-down`). That is not traced. Each dip of the wants probably leaves the ramp at once, and comes back only at its rate.
 
-**Test.** On real processes `ramp-wears-a-steady-parallel-job-down`. CI has none, since the bound made no difference in 24 simulated runs.
+**Test.** On real processes `ramp-wears-a-steady-parallel-job-down`. In CI, `TestARampKeepsWantedWattsThatAreNotDrawnUnlessSomeAreInTransit`.
