@@ -87,13 +87,13 @@ A pod that starts and is deleted while no connector watches leaves the same list
 | option | verdict |
 |---|---|
 | a gap for every shared node after every outage | Not built. It would throw away far more time that is right |
-| Events, which outlast a pod by an hour | Not built. They have no share, and no end for a pod that completes, and a kubelet drops some |
+| Events, which outlast a pod by an hour | They have no share, and no end for a pod that completes, and a kubelet drops some. So they can only [mark a gap](bugs/bills/unseen-pod-is-paid-by-its-neighbour.md) where the replay fails |
 | **a watch from the version in the bookmark** | Chosen. The API server replays what it still has, and a deletion carries the pod's last state |
 
 I had written that no connector could know of such pods, and overlooked the replay. With two outages of 40 s in which ended pods are deleted, 36 bills were within 0.72%. `TestAPodThatComesAndGoesWhileNoConnectorRunsIsBilled` has a real API server.
 The bookmark's version is one round old, so that the roots have been told of every change before it. Nothing marks a replay's end, so on a quiet cluster a restarted connector's first list is 2 s later.
 
-**What is left.** The API server keeps at least 75 s of changes, and none over its own restart. After a longer outage nothing can show such a pod, its neighbours pay for it, and the connector logs the period. Two connectors make that rare, since the one that stands by watches too.
+**What is left.** The API server keeps at least 75 s of changes, and none over its own restart. After a longer outage only an Event shows such a pod. Without one its neighbours pay for it, and the connector logs the period. Two connectors make that rare, since the one that stands by watches too.
 
 ## A state that lasts an instant
 

@@ -32,7 +32,6 @@ None of these has a script. They come from the authors of the fixes, and from in
 | After a restore of a 0.6.0 backup, an ended pod was billed for 41 s more | Once |
 | After a restore, a job spanned a month's end and had time twice; one that moved and moved back lost its last stint; with no dates, a list's `started` made runs overlap | Once each in drawn runs, before the last fixes of restores |
 | Two leaders gave an ended run peaks that were 1 to 4 W apart, and the same energy | `books-full-restore`, seed 7302 |
-| A new Kubernetes connector with no replay misses a pod that both began and went unseen | Read |
 
 ## Lost work, and access
 

@@ -14,7 +14,8 @@ kind: ClusterRole
 metadata: {name: wattlease-kube}
 rules:
   - {apiGroups: [""], resources: [pods], verbs: [list, watch]}
-  - {apiGroups: [""], resources: [events], verbs: [create]}
+  # It lists Events only after a long outage, to learn of pods that came and went.
+  - {apiGroups: [""], resources: [events], verbs: [create, list]}
   # Only to warn of a misspelt name in priorityclasses.yaml.
   - {apiGroups: [scheduling.k8s.io], resources: [priorityclasses], verbs: [list]}
 ---

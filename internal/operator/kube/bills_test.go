@@ -286,6 +286,43 @@ func TestTheNeighbourOfAJobThatVanishedWholePaysItsShareAndHasAGap(t *testing.T)
 	})
 }
 
+func TestAPodThatCameAndWentInALongOutageIsAGapForItsNeighbourAlone(t *testing.T) {
+	for name, restarts := range map[string]bool{"a new connector": true, "one that was cut off": false} {
+		t.Run(name, func(t *testing.T) { clustertest.Virtual(t, func(t *testing.T) { comeAndGoUnseen(t, restarts) }) })
+	}
+}
+
+func comeAndGoUnseen(t *testing.T, restarts bool) {
+	s := newSite(t)
+	s.startNodes()
+	first := s.connect()
+	time.Sleep(time.Second)
+	pods := []*corev1.Pod{s.start(runningPod("b", "y", "n001", 1)), s.start(runningPod("c", "z", "n002", 1))}
+	time.Sleep(10 * time.Second)
+	if first.cutOff(); restarts {
+		first.kill()
+	}
+	time.Sleep(10 * time.Second)
+	unseen := s.start(runningPod("a", "x", "n001", 7))
+	time.Sleep(20 * time.Second)
+	s.write(watch.Deleted, unseen)
+	if time.Sleep(10 * time.Second); restarts {
+		s.connect()
+	}
+	first.cut.Store(restarts)
+	time.Sleep(30 * time.Second)
+	for _, p := range pods {
+		s.write(watch.Modified, finished(p))
+	}
+	time.Sleep(2 * dateEvery)
+	for id, owed := range map[string]float64{"a/pod/" + unseen.Name: 17.5, "b/job/y": 62.5, "c/job/z": 80} {
+		report, _ := s.cluster.Admin.Job(s.Context(), id)
+		if got := s.billedSeconds(id); got > owed+1 || got+report.GapS < owed-leaseTerm.Seconds() || id == "c/job/z" && report.GapS > 0 {
+			t.Errorf("%s owes %v node-seconds, and pays for %.1f with a gap of %.1f", id, owed, got, report.GapS)
+		}
+	}
+}
+
 // The bookmark goes back, as in a restore, to a time that the second connector never saw. A notice reaches the roots before it knows.
 func TestAJobIsNotDatedBackIntoTimeThatOnlyTheRootsKnow(t *testing.T) {
 	clustertest.Virtual(t, func(t *testing.T) {

@@ -42,6 +42,7 @@ type fakeServer struct {
 	lease   *coordinationv1.Lease
 	renewed int
 	events  []*corev1.Event
+	starts  []corev1.Event // the kubelets'
 
 	remembers bool
 	history   []watch.Event // one for each version
@@ -96,6 +97,17 @@ func (l *link) WatchPods(_ context.Context, options metav1.ListOptions) (watch.I
 
 func (l *link) ListClasses(context.Context) (*schedulingv1.PriorityClassList, error) {
 	return &schedulingv1.PriorityClassList{Items: []schedulingv1.PriorityClass{{ObjectMeta: metav1.ObjectMeta{Name: "urgent"}}}}, nil
+}
+
+// ListEvents has one on each page.
+func (l *link) ListEvents(_ context.Context, options metav1.ListOptions) (*corev1.EventList, error) {
+	list := &corev1.EventList{}
+	return list, l.call(func() error {
+		if next, _ := strconv.Atoi(options.Continue); next < len(l.starts) {
+			list.Items, list.Continue = l.starts[next:next+1], strconv.Itoa(next+1)
+		}
+		return nil
+	})
 }
 
 func (l *link) CreateEvent(_ context.Context, e *corev1.Event) error {
@@ -272,6 +284,12 @@ func (s *site) connect() *link {
 
 func (s *site) start(p *corev1.Pod) *corev1.Pod {
 	s.write(watch.Added, p)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.starts = append(s.starts, corev1.Event{
+		ObjectMeta: metav1.ObjectMeta{Namespace: p.Namespace}, InvolvedObject: corev1.ObjectReference{Name: p.Name, UID: p.UID},
+		Source: corev1.EventSource{Component: "kubelet", Host: p.Spec.NodeName}, FirstTimestamp: thisSecond(),
+	})
 	return p
 }
 

@@ -30,6 +30,7 @@ const (
 // stint is a time in which one pod held the same things for the same job.
 type stint struct {
 	use
+	pod         types.UID // if it was seen to run
 	from, until time.Time // until is zero while it lasts
 	terminating bool
 	doubt       doubt // or 0
@@ -62,6 +63,8 @@ type jobs struct {
 
 	version, firstVersion string             // the resource versions of the last change that was seen, and of the first list
 	recalled              map[types.UID]bool // the pods that were deleted before that list; see recall.go
+
+	lastListed map[types.UID]bool // all pods of the last list, whether they count or not
 
 	listeners map[*teller]bool
 }
@@ -167,7 +170,7 @@ func (js *jobs) replace(pods []pod, now time.Time) {
 			js.addUnsure(s.use, s.until, now, mayBeGone)
 		}
 	}
-	if js.since.IsZero() {
+	if js.lastListed = listed; js.since.IsZero() {
 		js.since = now
 	}
 	js.hear(now)
@@ -205,7 +208,7 @@ func (js *jobs) update(p pod, at sighting) {
 }
 
 func (js *jobs) open(p pod, at time.Time) *stint {
-	s := &stint{use: p.use, from: at}
+	s := &stint{use: p.use, pod: p.uid, from: at}
 	js.jobOf(s.job).running[s], js.byPod[p.uid], js.byNode[s.node] = true, s, append(js.byNode[s.node], s)
 	js.changed(s, at)
 	return s

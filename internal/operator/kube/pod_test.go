@@ -91,6 +91,8 @@ func TestAPodRunsFromItsFirstContainersStartToItsLastOnesEnd(t *testing.T) {
 		`"phase": "Pending", "initContainerStatuses": [{"state": ` + runs + `}]`:                                       "true 500 0",
 		`"containerStatuses": [{"state": ` + runs + `, "lastState": ` + ran(200, 300) + `}]`:                           "true 200 300",
 		`"startTime": ` + at(150) + `, "containerStatuses": [{"restartCount": 2, "state": ` + runs + `}]`:              "true 150 0",
+		`"startTime": ` + at(150) + `, "containerStatuses": [{"restartCount": 1, "lastState": ` + ran(200, 300) + `}]`: "true 150 300",
+		`"startTime": ` + at(150) + `, "containerStatuses": [{"restartCount": 0, "lastState": ` + ran(200, 300) + `}]`: "true 200 300",
 		`"phase": "Succeeded", "containerStatuses": [{"state": ` + ran(50, 400) + `}, {"state": ` + ran(9, 300) + `}]`: "true 100 400",
 	} {
 		p := readPod(podFrom(t, `"metadata": {"creationTimestamp": `+at(100)+`}, "status": {`+status+`}`))

@@ -26,12 +26,21 @@ func startOf(p *corev1.Pod) (start time.Time) {
 			began(over.StartedAt)
 		}
 		last := c.LastTerminationState.Terminated
-		vanished := last != nil && !isDated(last.FinishedAt)               // the kubelet has lost a container that ran, as after an eviction
-		if (c.RestartCount > 1 || vanished) && p.Status.StartTime != nil { // its first start is forgotten
+		vanished := last != nil && !isDated(last.FinishedAt) // the kubelet has lost a container that ran, as after an eviction
+		if (hasForgottenARun(c) || vanished) && p.Status.StartTime != nil {
 			began(*p.Status.StartTime)
 		}
 	}
 	return start
+}
+
+// hasForgottenARun reports whether a container has run more often than its status shows. One that waits for a restart shows only its last run.
+func hasForgottenARun(c corev1.ContainerStatus) bool {
+	shown := len(endsOf(c))
+	if c.State.Running != nil {
+		shown++
+	}
+	return c.RestartCount > 0 && int(c.RestartCount) >= shown
 }
 
 // endOf returns the latest time at which a pod that has ended is known to have had its node. If that is not exact, the pod may have kept the node for

@@ -13,6 +13,8 @@ import (
 	apierrors "k8s.io/apimachinery/pkg/api/errors"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/watch"
+
+	"wattlease/internal/operator/api"
 )
 
 // A pod that is deleted while no connector runs is in no later list. But the API server keeps its latest changes, those of
@@ -27,7 +29,7 @@ type versionAt struct {
 	at      time.Time
 }
 
-const notRecalled = "pods that were deleted unseen cannot be dated, so their jobs and their neighbours have gaps, and one that also began unseen is not billed"
+const notRecalled = "pods that were deleted unseen cannot be dated, so their jobs and their neighbours have gaps"
 
 // recall adds the pods that were deleted after a version, and before a list with another.
 func (js *jobs) recall(ctx context.Context, server Server, from versionAt, listed string) error {
@@ -68,14 +70,19 @@ func (js *jobs) recall(ctx context.Context, server Server, from versionAt, liste
 	}
 }
 
-// recallMissed comes before a later list is taken. A watch that has been down may have missed deletions too.
-func (js *jobs) recallMissed(ctx context.Context, server Server, listed string, log *slog.Logger) {
-	last := versionAt{js.lastVersion().version, js.lastHeard()}
-	if last.version == "" || last.version == listed || time.Since(last.at) <= 2*replayTime {
+// takeList takes all pods at a version. A watch that has been down may have missed deletions too.
+func (js *jobs) takeList(ctx context.Context, server Server, pods []pod, version string, log *slog.Logger) {
+	last, now := versionAt{js.lastVersion().version, js.lastHeard()}, time.Now()
+	var err error
+	if last.version != "" && last.version != version && now.Sub(last.at) > 2*replayTime {
+		err = js.recall(ctx, server, last, version)
+	}
+	if js.replace(pods, now); err == nil || ctx.Err() != nil {
 		return
 	}
-	if err := js.recall(ctx, server, last, listed); err != nil && ctx.Err() == nil {
-		log.Warn(notRecalled, "from", last.at, "until", time.Now(), "cause", err)
+	log.Warn(notRecalled, "from", last.at, "until", now, "cause", err)
+	if err := js.doubtUnseen(ctx, server, api.Period{From: last.at, Until: now}); err != nil {
+		log.Warn(notSought, "cause", err)
 	}
 }
 

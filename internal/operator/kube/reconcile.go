@@ -170,9 +170,11 @@ func (t *teller) catchUp(ctx context.Context, bookmark string, offset time.Durat
 	if told.Before(since) && t.recalledFrom != bookmark { // a second time, the list would have replaced the jobs that show what has vanished
 		if err := t.recall(ctx, t.server, versionAt{version, told}, t.firstListed()); err != nil && ctx.Err() == nil {
 			t.log.Warn(notRecalled, "from", told, "until", since, "cause", err)
-			if err := t.doubtVanished(ctx, api.Period{From: told, Until: since}, offset); err != nil {
+			outage := api.Period{From: told, Until: since}
+			if err := t.doubtVanished(ctx, outage, offset); err != nil {
 				return err
 			}
+			t.seekUnseen(ctx, outage)
 		}
 	}
 	t.recalledFrom = bookmark
@@ -183,6 +185,16 @@ func (t *teller) catchUp(ctx context.Context, bookmark string, offset time.Durat
 		mark(t.undated, id, told)
 	}
 	return nil
+}
+
+// seekUnseen does nothing after a restore of the roots. An earlier connector has then seen those pods, and the roots' files have them.
+func (t *teller) seekUnseen(ctx context.Context, outage api.Period) {
+	if t.bookmark != "" {
+		return
+	}
+	if err := t.doubtUnseen(ctx, t.server, outage); err != nil {
+		t.log.Warn(notSought, "cause", err)
+	}
 }
 
 // date sends the runs of the jobs whose notices came late, and a bookmark. offset is by how much the roots' clocks are ahead.

@@ -20,6 +20,7 @@ type Server interface {
 	ListPods(context.Context, metav1.ListOptions) (*corev1.PodList, error)
 	WatchPods(context.Context, metav1.ListOptions) (watch.Interface, error)
 	ListClasses(context.Context) (*schedulingv1.PriorityClassList, error)
+	ListEvents(context.Context, metav1.ListOptions) (*corev1.EventList, error)
 	CreateEvent(context.Context, *corev1.Event) error
 	GetLease(ctx context.Context, namespace, name string) (*coordinationv1.Lease, error)
 
@@ -69,6 +70,11 @@ func (s *restServer) WatchPods(ctx context.Context, options metav1.ListOptions) 
 func (s *restServer) ListClasses(ctx context.Context) (*schedulingv1.PriorityClassList, error) {
 	list := &schedulingv1.PriorityClassList{}
 	return list, s.classes.Get().Resource("priorityclasses").Do(ctx).Into(list)
+}
+
+func (s *restServer) ListEvents(ctx context.Context, options metav1.ListOptions) (*corev1.EventList, error) {
+	list := &corev1.EventList{}
+	return list, s.core.Get().Resource("events").VersionedParams(&options, s.parameters).Do(ctx).Into(list)
 }
 
 func (s *restServer) CreateEvent(ctx context.Context, event *corev1.Event) error {

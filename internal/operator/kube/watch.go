@@ -68,7 +68,7 @@ func watchPods(ctx context.Context, server Server, js *jobs, log *slog.Logger, l
 	}
 	// By default it would wait up to a minute after an outage, in which new jobs would have no priority.
 	backoff := &wait.Backoff{Duration: 250 * time.Millisecond, Factor: 2, Jitter: 1, Steps: 10, Cap: 2 * time.Second}
-	store := podStore{js, sync.OnceFunc(listed), func(version string) { js.recallMissed(ctx, server, version, log) }}
+	store := podStore{js, sync.OnceFunc(listed), func(pods []pod, version string) { js.takeList(ctx, server, pods, version, log) }}
 	cache.NewReflectorWithOptions(source, &corev1.Pod{}, store, cache.ReflectorOptions{Name: "pods", Backoff: backoff}).RunWithContext(ctx)
 }
 
@@ -121,8 +121,8 @@ func (q quietAfter) WithAttrs(attrs []slog.Attr) slog.Handler {
 // podStore passes what a reflector sees on to jobs.
 type podStore struct {
 	*jobs
-	listed     func()
-	recallUpTo func(version string)
+	listed func()
+	take   func(pods []pod, version string)
 }
 
 func podOf(object any) pod {
@@ -149,9 +149,7 @@ func (s podStore) Replace(objects []any, version string) error {
 	for i, object := range objects {
 		pods[i] = podOf(object)
 	}
-	listed := time.Now()
-	s.recallUpTo(version)
-	s.replace(pods, listed)
+	s.take(pods, version)
 	s.setVersion(version)
 	s.setCurrent(time.Now())
 	s.listed()

@@ -47,6 +47,7 @@ Most of these entries patch the design of f1db4f7, in which every root worked ou
 - [A job that ended while no root led paid for the outage](end-in-an-outage.md)
 - [A job whose end was a month's first entry was billed whole in that month](end-just-after-the-month.md)
 - [After a restore, `job end` billed until the call with no gap](end-on-trust.md)
+- [After a restore, `job end` billed until the call with no gap](end-on-trust.md)
 - [An end with a reason wipes energy that was shown](end-with-reason-wipes-shown-energy.md)
 - [The roots' energy counters did not add up](energy-counters.md)
 - [Energy counters came back lower from a recent copy](energy-from-recent-copy.md)
@@ -85,6 +86,7 @@ Most of these entries patch the design of f1db4f7, in which every root worked ou
 - [A kept record ignored the scheduler's dates](kept-record-ignores-dates.md)
 - [Kept records still ignored dates](kept-records-ignore-more-dates.md)
 - [After a restore, dates could not put a kept record right](kept-records-stay-frozen.md)
+- [After a restore, dates could not put a kept record right](kept-records-stay-frozen.md)
 - [A date just before a crash wiped a job's bill](late-copy-wipes-bill.md)
 - [A job that was found late had too low a peak](late-count-misses-peak.md)
 - [A late end notice left a job paying until the month's end](late-end-pays-until-the-months-end.md)
@@ -118,6 +120,7 @@ Most of these entries patch the design of f1db4f7, in which every root worked ou
 - [A parallel job's bill did not name the circuit that set its pace](pace-names-no-circuit.md)
 - [Bills fell behind for good on nodes with a job on each core](packed-nodes-lose-their-bills.md)
 - [Each page of a search read its whole day](page-of-a-search-reads-its-day.md)
+- [Each page of a search read its whole day](page-of-a-search-reads-its-day.md)
 - [A run whose start was dated between two pages was listed twice, or not at all](paged-search-repeats-a-redated-start.md)
 - [A search repeated the runs that ended between its pages](paged-search-repeats-runs.md)
 - [A paused root billed a job the draw before it](paused-root-misdates-tallies.md)
@@ -125,6 +128,7 @@ Most of these entries patch the design of f1db4f7, in which every root worked ou
 - [After a restore, a piece of a run took the nodes of the job's next run](piece-takes-later-nodes.md)
 - [A pod in another hall left its job on old nodes](pod-elsewhere-keeps-old-nodes.md)
 - [Two pods' ends were missed in outages](pods-ends-in-outages.md)
+- [Three pods' ends were missed in outages](pods-ends-in-outages.md)
 - [Three wrong bills after an outage of the Kubernetes connector](pods-in-an-outage.md)
 - [Restarting agents just after their managers leaves a gap](quick-upgrade-leaves-a-gap.md)
 - [A few seconds of read errors deleted every copy of the records](read-errors-destroy-records.md)
@@ -175,6 +179,7 @@ Most of these entries patch the design of f1db4f7, in which every root worked ou
 - [Five scripts of bills failed on a crowded host](scripts-on-a-crowded-host.md)
 - [A search missed a job on the nodes that it had left](search-misses-earlier-nodes.md)
 - [A search could skip a run that was corrected into another day](search-skips-a-run-that-changes-days.md)
+- [A second crash hid a pod's first run](second-crash-hides-a-pods-first-run.md)
 - [A second restore gave a job node time that it never had](second-restore-adds-node-time.md)
 - [A second restore asked for a run by its old tag](second-restore-asks-by-an-old-tag.md)
 - [A second restore dropped the run between the two](second-restore-drops-resumed-run.md)
@@ -204,19 +209,16 @@ Most of these entries patch the design of f1db4f7, in which every root worked ou
 - [A throttled job was called free, and its withheld energy was a guess](throttled-job-called-free.md)
 - [A job that was suspended twice paid on in a hall that it had left](twice-paused-then-shrunk-pays-until-list.md)
 - [A run that spanned two months' ends was cut only at the later](two-months-in-one-record.md)
+- [A run that spanned two months' ends was cut only at the later](two-months-in-one-record.md)
 - [Nodes went unbilled until their agents were upgraded](unbilled-until-agents-upgrade.md)
+- [A job paid for a whole node beside one whose end had no date](undated-end-bills-a-newer-sharer.md)
 - [A job paid for a whole node beside one whose end had no date](undated-end-bills-a-newer-sharer.md)
 - [A job whose end nobody knew took its successor's energy](undated-run-takes-successors-energy.md)
 - [A neighbour on a node that is not registered voided a job's maximum](unknown-node-voids-a-maximum.md)
+- [A pod that came and went in a long outage was paid for by its neighbour](unseen-pod-is-paid-by-its-neighbour.md)
 - [`usage` fails while the leader reads a long feed](usage-waits-for-copy.md)
 - [Roots that resumed without a dead one did not switch formats](without-does-not-switch.md)
 - [A restored run had too much of the lost time, or too little](witnesses-of-lost-time.md)
 - [Roots that started years later pushed their records out](years-off-push-out-the-records.md)
 - [A young run's copy kept dates from earlier time](young-copy-blocks-dates.md)
 - [A job that began shortly before a crash had no bill](young-job-lost-in-a-crash.md)
-- [A job paid for a whole node beside one whose end had no date](undated-end-bills-a-newer-sharer.md)
-- [After a restore, dates could not put a kept record right](kept-records-stay-frozen.md)
-- [After a restore, `job end` billed until the call with no gap](end-on-trust.md)
-- [A run that spanned two months' ends was cut only at the later](two-months-in-one-record.md)
-- [Three pods' ends were missed in outages](pods-ends-in-outages.md)
-- [Each page of a search read its whole day](page-of-a-search-reads-its-day.md)
