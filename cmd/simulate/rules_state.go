@@ -38,7 +38,7 @@ var stateRules = []rule{
 	{"a site refuses a hall that is too old", "root/root.go", "found && old == m.Summary.Session", "found && old != old"},
 	{"a leader weighs the caches that its followers hear", "root/reboots.go", "all.claimed = all.claimed.Later(c.Claimed)", "_ = c"},
 	{"a proven cache raises the doubt at any time", "root/reboots.go", "return all.proven.Index > r.state.OutvotedBy() ||", "return"},
-	{"roots that doubt their disks share out nothing", "root/borrower.go", "if l.root.doubtsDisks() {", "if false {"},
+	{"roots that doubt their disks share out nothing", "root/borrower.go", "l.root.doubtsDisks() && l.hasServed", "false"},
 	{"roots in doubt cannot be changed", "root/state/kinds_roots.go", "s.Doubts.Has(DoubtDisks)", "false"},
 	{"a credit waits for a promised limit's room", "root/state/credits.go", "!s.keepsPromises()", "false"},
 	{"a site that keeps no credits waits for the sensors", "root/hallloads.go", "s.Confirmed() >= raise.fall && s.Holds", "s.Holds"},

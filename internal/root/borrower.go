@@ -159,7 +159,7 @@ func (b *borrower) returnable() power.Watts {
 
 // headroom returns what the leader has to share out, under its own ceiling and any site.
 func (l *leader) headroom() power.Watts {
-	if l.root.doubtsDisks() {
+	if l.root.doubtsDisks() && l.hasServed { // otherwise no watt moves, and a ramp must not forget what the nodes keep
 		return 0
 	}
 	if l.borrower == nil {

@@ -31,6 +31,8 @@ type leader struct {
 	fence lease.Fence
 	books *offers.Books
 
+	hasServed bool // it has taken a manager's message
+
 	cap        budget
 	circuits   circuits
 	dividing   dividing
@@ -152,6 +154,7 @@ func (l *leader) confirmed(barrier uint64) {
 func (l *leader) receive(now clock.Time, from netip.AddrPort, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Hello:
+		l.hasServed = true
 		l.placer.Managers.Hear(now, from, m, l.fence)
 		l.noteMisdated(m.Leader)
 		l.welcome(now, from, m, l.root.BillClock())
@@ -163,6 +166,7 @@ func (l *leader) receive(now clock.Time, from netip.AddrPort, m wire.Message) {
 		l.root.hearAgent(now, m.From, &m.Announce, presence.ThroughManager)
 	case *wire.Summary:
 		if e := l.served(m.Tenure); e != nil {
+			l.hasServed = true
 			e.receiveSummary(now, from, m)
 		} else if !l.state.FenceAt(l.state.Revision).Less(m.Fence) && !l.awaitsSuccessor(now, m.Tenure) {
 			// A replica that no longer leads may not know a newer tenure, but one that

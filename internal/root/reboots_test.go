@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"wattlease/internal/base/calendar"
 	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
 	"wattlease/internal/protocol/lease"
@@ -214,23 +215,44 @@ func TestRootsInDoubtTakeAManagerToCutNodesThatKeepTheirSettings(t *testing.T) {
 	}
 }
 
-func TestADoubtCutsAManagerThatWasTakenBeforeIt(t *testing.T) {
-	const epoch = 2000
-	d := newDeskFor(state.Genesis{Epoch: epoch, Limits: state.Limits{Min: 1200, Max: 3100, MinEnclave: 1}, Cap: 4400, Nodes: "n[1-2]"})
-	d.restart(false)
+// busyManager returns a function that plays one for a moment, and returns its offer.
+func (d *desk) busyManager() func() power.Watts {
 	var wants water.Curve
 	for knot := range wants {
 		wants[knot] = 2000
 	}
 	renewal := uint64(0)
-	offered := func() power.Watts {
+	return func() power.Watts {
 		for range 5 {
 			renewal++
-			d.summarize(wire.Summary{Renewal: wire.Renewal{Number: renewal}, Roster: d.state.Revision, Uses: []wire.Use{{Wants: &wants}}})
+			d.summarize(wire.Summary{Renewal: wire.Renewal{Number: renewal}, Roster: d.state.Revision, Uses: []wire.Use{{Wants: &wants}}, Drawn: 2000})
 			d.wait(2 * sweep)
 		}
 		return d.offer.Headroom
 	}
+}
+
+func TestAPassingDoubtTakesNothingOffARamp(t *testing.T) {
+	const epoch = 2000
+	d := newDeskFor(state.Genesis{Epoch: epoch, Limits: state.Limits{Min: 1200, Max: 3100, MinEnclave: 1}, Cap: 4400, Nodes: "n[1-2]"})
+	d.restart(false)
+	offered := d.busyManager()
+	before := offered()
+	d.index++
+	d.state.Apply(d.index, state.Command{Format: state.Newest, Request: &state.Request{Kind: state.SetRamp, Ramp: 600, Now: calendar.Period{From: epoch, Until: epoch}}})
+	d.restart(true)
+	d.wait(5 * sweep)
+	d.Receive(d.now, agentAddr, &wire.Announce{Node: "unknown", Followed: epoch, Hardware: datasheet.Hardware{ID: 7}})
+	if after := offered(); before == 0 || d.state.Schedule.Ramp == 0 || after < before {
+		t.Errorf("it was offered %v, and then %v", before, after)
+	}
+}
+
+func TestADoubtCutsAManagerThatWasTakenBeforeIt(t *testing.T) {
+	const epoch = 2000
+	d := newDeskFor(state.Genesis{Epoch: epoch, Limits: state.Limits{Min: 1200, Max: 3100, MinEnclave: 1}, Cap: 4400, Nodes: "n[1-2]"})
+	d.restart(false)
+	offered := d.busyManager()
 	before := offered()
 	d.elsewhere[0].Proven = wire.RootsVersion{Epoch: epoch, Index: 6}
 	if after := offered(); before == 0 || after != 0 {

@@ -54,6 +54,7 @@
 - [An earlier crash lost a limit's proof from the file](old-crash-loses-proof-of-limit.md)
 - [A cluster file from long ago set the cap](old-file-sets-the-cap.md)
 - [Images from before format 4 leased an old cap](old-format-images-lease-an-old-cap.md)
+- [A plain power cut under a ramp floored nodes that keep their settings](power-cut-under-a-ramp-floors-kept-nodes.md)
 - [The commands that `init` printed brought the first cap back](printed-commands-bring-back-the-first-cap.md)
 - [Rebuilt roots leased the first day's cap after a power cut](rebuild-after-power-cut-raises-cap.md)
 - [Roots built again from the safe copy brought back the first day's cap](rebuild-from-safe-copy.md)
