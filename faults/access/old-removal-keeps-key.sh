@@ -9,6 +9,7 @@ remove() { wl node off n65 --timeout 30s && wl node remove n65 || exit 2; }
 [ -n "${CONTROL:-}" ] || remove
 for n in 1 2 3; do stop root$n; done; WL=$NEW; for n in 1 2 3; do root $n; done
 stop manager; bg manager "$WL" manager --id 1 --listen "$NET.10:0"; stop agent; agent 'n[01-64]'; sleep 3
+wl confirm --yes --no-wait >/dev/null && within 20 status_is '.answering == 64' || unfit "the upgraded cluster serves no node"
 [ -z "${CONTROL:-}" ] || remove
 try node revoke-key n65; agent n65 2; sleep 3; try status
 ! wl status | grep -q node_heard_
