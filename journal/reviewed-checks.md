@@ -74,6 +74,10 @@ Another model, which had written none of it, read each change since 7d1bbada to 
 | `checkBill` skips the piece of a cut run after an undated end | It did not demand the gap that it speaks of | Reported. With that demand, CI's seeds and 60 others pass |
 | Three tests of formats ask for `Released`, and one more is skipped | Nothing holds format 7 still until it has fixtures | They are strict again once `Released` is 7 |
 | `dead-root-stops-all-bills`, `old-format-images-lease-an-old-cap` and `TestDataOfEachFormatOpenWhole` confirm after an upgrade from 0.3.0 or older. The test that said they need not is inverted | Weaker on availability, which the cap needs. The same is asserted afterwards | A cost, in the changelog |
+| With that change, `old-backup-drops-energy-since-upgrade` and `old-removal-keeps-key` ran beside roots in doubt, and still passed | The first had 0.12 MJ to lose, and not 3.5. The second served no node | Both confirm, demand their case, and are right. 38 scripts with a reboot were also run. Six end in doubt, and none of those asks for a lease |
+| `site-lends-a-load-that-an-old-hall-cannot-pay` and `-that-its-hall-` set the hold before the limit, which they no longer await | The first is as strict: both forms fail on the parent of b21b60264. The second's two forms both pass on the parent of 0fde30f7b, which added it, so it rests on the likeness | Accepted |
+| `TestALaterLimitKeepsItsRoomUntilItsStart` and `check_promises.go` keep a promise through a change of its limit | Stricter | |
+| The small step in `proof_test.go` has a sensor of 1%, and not 10% | The old case demanded a pass that noise alone could give. A new test has that sensor and step, and demands a pass only of a sound part | Accepted |
 | promises.md: the 15 s of a BMC, the wait of 12 s, and `confirm` after a reboot with no caches | Weaker than in 0.6.0 | Each is now a known issue, and in the changelog, which also names the changed assumptions |
 | `cannotBeTested` also has the operator clear a device if the floors leave no room for its test | A little wider. No test could run there | Accepted |
 | `TestOnlyHungerThatComesSlowlyIsACreep` and eleven tests of 0.6.0 are gone by name | Seven have a successor that is as strict, or a row above. The rest went with their code: older roots and halls, the trainer, `Slack`, and the creep. No script was deleted | Accepted |
