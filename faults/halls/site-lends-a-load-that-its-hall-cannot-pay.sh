@@ -12,4 +12,4 @@ must a node set 'a[001-064]' --when-cut-off keep # first, as a hall that gets ho
 pid=PID_aagent; kill -KILL "${!pid}"; sleep 6
 kw_is a '>= 148' || unfit "a's nodes do not keep their settings"
 must a load set cooling 40kW --no-wait
-within 20 settings_are '<= 260000' || { echo "a has $(kw a)kW and b $(kw b)kW, beside a load of 40kW, under 300kW"; at site status; exit 1; }
+{ within 20 settings_are '<= 260000' && throughout 8 settings_are '<= 260000'; } || { echo "a has $(kw a)kW and b $(kw b)kW, beside a load of 40kW, under 300kW"; at site status; exit 1; }

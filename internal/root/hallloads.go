@@ -24,6 +24,7 @@ func (l *leader) changedHallLoads(now clock.Time) (changed []state.HallLoads) {
 		}
 	}
 	var atWorst, atPresent *creditDivision
+	var allOwed power.Watts
 	room := s.RoomForCredits()
 	for _, e := range l.enclaves {
 		saved, credit := s.Schedule.LoadsOf(e.Name), s.CreditOf(e.Name)
@@ -31,12 +32,15 @@ func (l *leader) changedHallLoads(now clock.Time) (changed []state.HallLoads) {
 		if s.Format() >= state.Format7 && !e.Hall.Outside() {
 			if atWorst == nil && next.WhenSilent > 0 {
 				atWorst, atPresent = l.divideCredits(now, countedLoads, state.Worst), l.divideCredits(now, countedLoads, state.Now)
+				for _, other := range l.enclaves {
+					allOwed += atWorst.owed(other)
+				}
 			}
-			var due, fitsNow power.Watts
+			var due, fitsNow, owed power.Watts
 			if atWorst != nil {
-				due, fitsNow = atWorst.due(e), atPresent.due(e)
+				due, fitsNow, owed = atWorst.due(e), atPresent.due(e), atWorst.owed(e)
 			}
-			next.Credit = e.nextCredit(now, credit, due, room)
+			next.Credit = e.nextCredit(now, credit, due, min(owed+max(room-allOwed, 0), room))
 			if e.tenure.ping.KeepsCredit && e.whole().use.Stuck <= e.Held { // or its silent nodes have what it would pay
 				next.Credit.Paid = max(fitsNow-due, 0)
 			}
@@ -147,6 +151,11 @@ func (d *creditDivision) due(e *enclave) power.Watts {
 	}
 	c := e.claimCredit(d.now, d.size(loads))
 	return min(c.kept+inProportion(c.needed, d.claimed.needed, d.left.needed)+inProportion(c.rest, d.claimed.rest, d.left.rest), d.size(loads))
+}
+
+// owed returns what a hall's credit lacks for loads that its own nodes cannot pay. Room that comes free goes to that first.
+func (d *creditDivision) owed(e *enclave) power.Watts {
+	return max(min(d.due(e), e.unpayable(d.size(e.loads(d.now))))-e.leader.state.CreditOf(e.Name).Held, 0)
 }
 
 // inProportion returns what one claim gets, when all together ask for sum.

@@ -49,3 +49,22 @@ func TestARampKeepsWantedWattsThatAreNotDrawnUnlessSomeAreInTransit(t *testing.T
 		}
 	}
 }
+
+func TestAMovesWattsLeaveTransitSoonAfterAllNodesAreHeard(t *testing.T) {
+	d, number := newRampDesk(), uint64(1)
+	inTransitAfter := func(length time.Duration, leaving power.Watts) power.Watts {
+		for range length / (100 * time.Millisecond) {
+			number++
+			d.summarize(wire.Summary{
+				Renewal: wire.Renewal{Number: number}, Roster: d.state.Revision, Leader: d.leader.fence, Seen: d.offer.Seq,
+				Uses: stuck(2000), Totals: wire.Totals{Answering: 2}, Leaving: leaving,
+			})
+			d.wait(100 * time.Millisecond)
+		}
+		return d.leader.allowance(0).InTransit
+	}
+	inTransitAfter(10*time.Second, 500)
+	if left, arrived := inTransitAfter(arrivalTime/2, 0), inTransitAfter(2*arrivalTime, 0); left != 500 || arrived != 0 {
+		t.Errorf("%v were in transit as the node left, and %v once it had arrived", left, arrived)
+	}
+}

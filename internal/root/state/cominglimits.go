@@ -129,11 +129,6 @@ func (s *State) isToCome(l *NamedLimit) bool {
 	return s.Format() >= Format7 && !s.Recovering && !l.Ended(window) && (l.Lowest(window) > l.Watts || l.comesAgain(window))
 }
 
-// isAwaited reports whether some change waits for a later limit to be applied.
-func (s *State) isAwaited(l *NamedLimit) bool {
-	return slices.ContainsFunc(s.Pending, func(p Pending) bool { return p.Coming && p.Limit == l.Name })
-}
-
 func (s *State) budgetOf(c *Circuit) budget {
 	if c == nil {
 		return s.capBudget()

@@ -222,3 +222,14 @@ func TestARequestLooksAtTheHoldsOnceHoweverManyLimitsAreToCome(t *testing.T) {
 		}
 	}
 }
+
+func TestAnUpgradePromisesOnlyTheLimitsThatHaveRoom(t *testing.T) {
+	a := withKeptWatts(t)
+	a.ask(Request{Kind: SetLoad, Name: "cooling", Watts: 1, Terms: LoadTerms{TTL: new(int64(600)), Fallback: new(power.Watts(100))}, Now: secondsIn(0)}, "")
+	a.ask(limitFor("low", a.Needed(nil)+250, 100, 200), "")
+	a.ask(limitFor("high", a.Needed(nil)+300, 100, 200), "")
+	a.Schedule.Promises, a.Pending = nil, nil // 0.6.0 called both enforced
+	if a.findPromises(); len(a.Schedule.Promises) != 1 || len(a.Shortfalls(power.Max)) > 0 {
+		t.Errorf("the promises are %+v", a.Schedule.Promises)
+	}
+}

@@ -43,13 +43,11 @@ func (s *State) promiseStarted(before calendar.Period) {
 	}
 }
 
-// findPromises gives Promises its first value.
+// findPromises gives Promises its first value. A limit that has no room gets none, or the upgrade itself would cut nodes.
 func (s *State) findPromises() {
 	sc, ahead := &s.Schedule, s.prospects()
 	for i := range sc.Limits {
-		l := &sc.Limits[i]
-		first, _ := l.Next(l.From)
-		if l.Name != CapRamp && (first.From > sc.Window.Until && !s.isAwaited(l) || !ahead.mayBeBroken(l)) {
+		if l := &sc.Limits[i]; l.Name != CapRamp && !ahead.mayBeBroken(l) {
 			sc.Promises = with(sc.Promises, Promise{Limit: l.Name, Watts: l.Watts})
 		}
 	}

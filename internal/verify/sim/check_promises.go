@@ -121,9 +121,10 @@ func (c *siteChecker) checkPromises(settle time.Duration) {
 func (h *watchedHall) isMember() bool { return h.joined != 0 && h.left.Serial == 0 }
 
 // checkFallback has no excuse for silent nodes, since a hall's higher fallback must stay pending over those.
+// A limit that is applied already is like a cap, under which a fallback is a lowering when it comes.
 func (c *siteChecker) checkFallback(h *watchedHall, worst power.Watts) {
 	for _, p := range c.promises {
-		if p.enforced && !p.isOver(c.world) && worst > p.watts {
+		if toCome := p.repeats || p.from.Unix() > c.state.Schedule.Window.Until; p.enforced && toCome && worst > p.watts {
 			c.fail("cap_change", "limit %s of %d W and a fallback of %s are called enforced, but floors, holds and loads may come to %d W", p.name, p.watts, h.name, worst)
 		}
 	}

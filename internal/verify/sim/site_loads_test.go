@@ -416,3 +416,21 @@ func TestAHallsLoadKeepsItsRoomWhileTheSitesMeterComesAndGoesBehindACut(t *testi
 	s.wait(loweringLimit)
 	s.reach(hallBase-400, hallBase+100)
 }
+
+// West hears of no cut, so at first only east's loan comes free.
+func TestRoomThatComesFreeGoesFirstToALoadThatItsHallCannotPay(t *testing.T) {
+	s := newSiteScript(t, "ideal", 0)
+	lift := s.lose(func(_, to *process, m wire.Message) bool {
+		_, isOffer := m.(*wire.HallOffer)
+		return isOffer && to.w == s.west.world
+	})
+	s.read(s.west, hallSpare+4000)
+	s.read(s.east, hallSpare)
+	s.watchUntil(s.seconds()+1.5, func() {
+		if east, west := s.log.state.CreditOf(s.east.name), s.log.state.CreditOf(s.west.name); east.Held > 0 && west.Held < 4000 {
+			t.Fatalf("east has a credit of %v, and west of %v", east.Held, west.Held)
+		}
+	})
+	lift()
+	s.enforceLoad(s.west, hallSpare+4000)
+}

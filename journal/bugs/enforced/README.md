@@ -44,6 +44,7 @@
 - [A job's dips hid a device that ignored its grants](swinging-overdraw.md)
 - ["Enforced" and "replaced" were swapped](undone-change-enforced.md)
 - [A cut that a raise had undone waited for its sensor for good](undone-cut-awaits-sensor.md)
+- [The upgrade applied next month's limit at once](upgrade-applies-a-later-limit-at-once.md)
 - [Five changes over watched nodes were called enforced](watched-hall-said-enforced.md)
 - [A change waited for a sensor that was asked only once](one-call-for-a-doubt.md)
 - [`confirm` called its cap enforced at once](confirm-says-cap-enforced.md)

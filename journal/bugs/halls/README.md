@@ -4,6 +4,7 @@
 
 - [Beside a quarantine, a hall's floor rose before any node was cut for it](floor-rises-uncut-beside-a-quarantine.md)
 - [A forced leaving was enforced while the hall held 145 kW over a base of 80](forced-leave-said-enforced.md)
+- [Freed room went to a hall that could pay its load, before one that could not](freed-room-passes-an-unpaid-load.md)
 - [A joining cluster dipped to its base, and its dry run said that no job would lose power](join-dips-to-base.md)
 - [A site counted a restored hall's old loads until it was confirmed](restored-halls-loads-go-uncounted.md)
 - [A site showed a draw above its enforced cap](site-draw-counted-twice.md)
