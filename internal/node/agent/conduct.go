@@ -156,7 +156,7 @@ func (c *conduct) isTested() bool { return c.testedAt != 0 && !c.proven }
 func (c *conduct) decide(limited uint64) {
 	followed := c.trial.followed()
 	partly := followed != limited
-	if followed == 0 || limited == 0 || partly && c.untested && !c.blame.named {
+	if followed == 0 || limited == 0 || c.trial.awaitsBusyPart() || partly && c.untested && !c.blame.named {
 		return
 	}
 	c.untested, c.proven, c.partly, c.peaks, c.blame = false, true, partly, 0, blame{}

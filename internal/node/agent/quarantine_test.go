@@ -194,3 +194,25 @@ func TestAQuarantineEndsBesideADeadSensorOfAnotherPart(t *testing.T) {
 		t.Errorf("once the parts that were caught have passed: %+v", b.last())
 	}
 }
+
+func TestABusyPartThatMissesAStepGetsAnother(t *testing.T) {
+	for misses, partly := range map[int]bool{1: false, 100: true} {
+		b := newBench()
+		b.testFor(time.Minute, func(setting power.Watts) {
+			if b.obeyWith(0b111)(setting); b.meter.conduct.trial.tries <= misses {
+				b.reading.Parts.Fell &= 0b011
+			}
+		})
+		if !b.last().Passed || b.last().Partly != partly {
+			t.Errorf("after %d misses: %+v", misses, b.last())
+		}
+	}
+}
+
+func TestAStepLastsWhileAPartsNoiseIsAveraged(t *testing.T) {
+	var test trial
+	test.setting(0, &wire.Grant{Floor: 1200, Headroom: 237})
+	if test.observe(proof.Rating{Span: 1900, Reach: time.Second}, clock.Time(time.Minute), device.Parts{Limited: 0b11, Held: 0b01, Averaging: 0b10}) {
+		t.Error("the step is over")
+	}
+}

@@ -17,6 +17,9 @@ import (
 // longestRest bounds the time between two steps down. The rests grow, so that a test which a load cannot decide costs few writes.
 const longestRest = 30 * time.Second
 
+// mostTries is how many steps down a part gets that has been at its limit, before it is taken for idle. One stall of its load can spoil a step.
+const mostTries = 3
+
 // trial is one test of the device.
 type trial struct {
 	floor   power.Watts
@@ -28,6 +31,7 @@ type trial struct {
 
 	whole      proof.Proof // of a device that has no parts
 	held       uint64      // the parts that were at their limits in the last reading
+	busy       uint64      // and in any
 	disturbed  clock.Time  // when one last left its limit
 	rose, fell uint64      // the parts that have followed a step, as in device.Parts
 }
@@ -62,9 +66,9 @@ func (t *trial) observe(r proof.Rating, at clock.Time, parts device.Parts) (step
 	if t.held&^parts.Held != 0 { // A guard may share the setting out anew, and the parts then need their time again.
 		t.disturbed = at
 	}
-	t.held = parts.Held
+	t.held, t.busy = parts.Held, t.busy|parts.Held
 	wait := r.Reach + proof.Dwell
-	if !allHeld && at.Sub(max(t.askedAt, t.disturbed)) <= wait && at.Sub(t.askedAt) <= 3*wait {
+	if parts.Averaging != 0 || !allHeld && at.Sub(max(t.askedAt, t.disturbed)) <= wait && at.Sub(t.askedAt) <= 3*wait {
 		return false
 	}
 	rested := t.tries == 0 || at.Sub(t.tried) >= min(r.Reach<<min(t.tries-1, 16), longestRest)
@@ -74,3 +78,6 @@ func (t *trial) observe(r proof.Rating, at clock.Time, parts device.Parts) (step
 
 // followed returns the parts that have followed a step each way.
 func (t *trial) followed() uint64 { return t.rose & t.fell }
+
+// awaitsBusyPart reports whether a part that has missed a step is to get another.
+func (t *trial) awaitsBusyPart() bool { return t.busy&^t.followed() != 0 && t.tries < mostTries }

@@ -61,7 +61,8 @@ type Reading struct {
 // Parts is where a node's parts stand in their tests, by package proof. Each field has a bit for each part.
 type Parts struct {
 	Limited    uint64 // it has a limit that can be set
-	Held       uint64 // its draw dwells at that
+	Averaging  uint64 // its draw is at that, but its sensor's noise calls for more readings
+	Held       uint64 // its draw dwells there
 	Rose, Fell uint64 // and got there by following a step up, or down
 }
 

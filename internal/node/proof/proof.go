@@ -21,6 +21,8 @@ const (
 	Dwell = 250 * time.Millisecond
 	// near covers the rounding of readings, and the 1% by which sound hardware misses its limits.
 	near = 0.02
+	// mostSamples bounds the wait for a noisy sensor. A step that needs more shows nothing.
+	mostSamples = 400
 )
 
 // Sample is one reading of a part, or of a node that has one limit.
@@ -55,15 +57,25 @@ func (r Rating) isStep(from, to Sample) bool {
 	return max(to.Limit-from.Limit, from.Limit-to.Limit) >= max(lease.Trial(r.Span)/4, 1)
 }
 
-// follows reports whether the draw has gone at least half of a step's way, and further if noise is likely to take it that far.
+// noise returns how far the sensor's error can take a stretch's mean. Two of these add up to five standard deviations of a difference.
+func (r Rating) noise(s stretch) float64 { return r.Error * s.mean() * min(1, 2/math.Sqrt(s.count)) }
+
+// needsMore reports whether a stretch is too short for a step of that size to stand out from the noise, and can become long enough.
+func (r Rating) needsMore(s stretch, size power.Watts) bool {
+	allowed, longest := float64(size)*3/8, stretch{sum: s.mean() * mostSamples, count: mostSamples}
+	return r.noise(s) > allowed && r.noise(longest) <= allowed
+}
+
+// follows reports whether the draw has gone at least half of a step's way, further than noise can take it, and in proportion to the limit.
+// The sensor's bias widens what counts as at a limit, but it is the same at both. A flag vouches for a mean that has dips in it.
 func (r Rating) follows(from, to stretch) bool {
 	if to.Limit < from.Limit {
 		from, to = to, from
 	}
-	moved := to.mean() - from.mean()
-	noise := r.Error * (from.mean()/math.Sqrt(from.count) + to.mean()/math.Sqrt(to.count))
-	step := float64(to.Limit - from.Limit)
-	return moved >= min(max(step/2, noise), step*3/4) // or a sound part could never follow a small step
+	moved, noise := to.mean()-from.mean(), r.noise(from)+r.noise(to)
+	missed := math.Abs(to.mean() - from.mean()*float64(to.Limit)/float64(from.Limit))
+	inProportion := missed <= near*float64(to.Limit)+noise || from.Throttled && to.Throttled
+	return moved >= max(float64(to.Limit-from.Limit)/2, noise) && inProportion
 }
 
 // stretch is some samples that have the draw at its limit. Brief dips of the load between them are left out.
@@ -81,10 +93,12 @@ func (s *stretch) mean() float64 { return s.sum / s.count }
 
 // Proof is what one part's samples have shown. The zero value has shown nothing.
 type Proof struct {
-	held  stretch     // the last that was a whole Dwell long; zero once the draw has left its limit by itself
+	held  stretch     // the last that was long enough; zero once the draw has left its limit by itself
 	next  stretch     // the samples since
 	holds bool        // the draw is still as in held, but for a brief dip
 	step  power.Watts // that it followed to get there; 0 if it got there by itself
+
+	from, to Sample // the last step that its limit took, whether or not the draw followed
 
 	rose, fell bool
 }
@@ -97,6 +111,9 @@ func (p *Proof) Observe(r Rating, s Sample) {
 	}
 	step := s.Limit - p.held.Limit
 	stepped := p.held.count > 0 && r.isStep(p.held.Sample, s) && step*(s.Setting-p.held.Setting) > 0
+	if stepped {
+		p.from, p.to = p.held.Sample, s
+	}
 	tooLate := p.next.count == 0 && s.At.Sub(p.held.At) > r.Reach
 	if tooLate || !stepped && above {
 		p.Interrupt()
@@ -112,6 +129,13 @@ func (p *Proof) Observe(r Rating, s Sample) {
 		return
 	}
 	whole := p.next
+	if r.needsMore(whole, p.stepSize(r, s)) {
+		if stepped && s.At.Sub(p.held.At) <= r.Reach { // the earlier samples may still show the old limit
+			p.next = stretch{}
+			p.next.add(s)
+		}
+		return
+	}
 	if p.next = (stretch{}); stepped && !r.follows(p.held, whole) { // it may yet
 		return
 	}
@@ -120,8 +144,16 @@ func (p *Proof) Observe(r Rating, s Sample) {
 	}
 }
 
+// stepSize returns how small a step a stretch must be able to show: a test's, or the smaller one that led to the sample's limit.
+func (p *Proof) stepSize(r Rating, s Sample) power.Watts {
+	if r.isStep(p.to, s) {
+		return lease.Trial(r.Span)
+	}
+	return min(lease.Trial(r.Span), max(p.to.Limit-p.from.Limit, p.from.Limit-p.to.Limit))
+}
+
 // Interrupt takes the place of a sample that is missing. Steps that have been followed still count.
-func (p *Proof) Interrupt() { *p = Proof{rose: p.rose, fell: p.fell} }
+func (p *Proof) Interrupt() { *p = Proof{from: p.from, to: p.to, rose: p.rose, fell: p.fell} }
 
 // Complete reports whether the draw has followed a step down, and later a step up.
 func (p *Proof) Complete() bool { return p.rose && p.fell }
@@ -130,6 +162,9 @@ func (p *Proof) Complete() bool { return p.rose && p.fell }
 func (p *Proof) Tell(all *device.Parts, number int) {
 	bit := uint64(1) << (number % 64)
 	if all.Limited |= bit; !p.holds {
+		if p.next.At.Sub(p.next.began) >= Dwell {
+			all.Averaging |= bit
+		}
 		return
 	}
 	all.Held |= bit

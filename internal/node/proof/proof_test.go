@@ -1,12 +1,14 @@
 package proof
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
+	"wattlease/internal/node/device"
 )
 
 func TestOnlyADrawThatFollowsBothWaysCompletesAProof(t *testing.T) {
@@ -46,7 +48,7 @@ func TestASoundPartPassesThoughItsLoadDipsOrItsStepIsSmall(t *testing.T) {
 		step, dip power.Watts
 	}{
 		"dips":         {step: 237, dip: 500},
-		"a small step": {sensor: datasheet.Sensor{Error: 0.1}, step: 70},
+		"a small step": {sensor: datasheet.Sensor{Error: 0.01}, step: 70},
 	} {
 		var p Proof
 		for i := range 30 {
@@ -62,5 +64,55 @@ func TestASoundPartPassesThoughItsLoadDipsOrItsStepIsSmall(t *testing.T) {
 		if !p.Complete() {
 			t.Errorf("with %s: %+v", name, p)
 		}
+	}
+}
+
+// stepFor steps a limit between 1200 W and a higher one as an agent does, until the proof is complete or so many steps are over.
+func stepFor(steps int, r Rating, high power.Watts, draw func(limit power.Watts) float64) (complete bool) {
+	var p Proof
+	var at clock.Time
+	noise := rand.New(rand.NewPCG(1, 2))
+	for step := 0; step < steps && !p.Complete(); step++ {
+		limit := []power.Watts{high, 1200}[step%2]
+		for began, parts := at, (device.Parts{}); parts.Held == 0 && (parts.Averaging != 0 || at.Sub(began) <= r.Reach+Dwell); {
+			at, parts = at.Add(250*time.Millisecond), device.Parts{}
+			reading := draw(limit) * (1 + r.Error*(2*noise.Float64()-1))
+			p.Observe(r, Sample{At: at, Draw: power.Watts(reading), Limit: limit, Setting: limit})
+			p.Tell(&parts, 0)
+		}
+	}
+	return p.Complete()
+}
+
+func TestNoiseCompletesNoProofAndPreventsNone(t *testing.T) {
+	for _, c := range []struct {
+		error      float64
+		span, step power.Watts
+	}{{0.02, 300, 37}, {0.05, 300, 37}, {0.1, 1900, 70}, {0.1, 1900, 237}} {
+		rating := Rating{Sensor: datasheet.Sensor{Error: c.error}, Span: c.span, Reach: 1250 * time.Millisecond}
+		for _, load := range []power.Watts{1200, 1200 + c.step/2, 1200 + c.step} {
+			if stepFor(2000, rating, 1200+c.step, func(power.Watts) float64 { return float64(load) }) {
+				t.Errorf("%+v: a steady draw of %v has passed", c, load)
+			}
+		}
+		if !stepFor(7, rating, 1200+c.step, func(limit power.Watts) float64 { return float64(limit) }) {
+			t.Errorf("%+v: a sound part has not passed", c)
+		}
+	}
+}
+
+func TestASensorsBiasExcusesNoDrawThatIsOutOfProportion(t *testing.T) {
+	rating := Rating{Sensor: datasheet.Sensor{Error: 0.01, Bias: 0.1}, Span: 1900, Reach: time.Second}
+	if stepFor(100, rating, 1437, func(limit power.Watts) float64 { return map[power.Watts]float64{1200: 1230, 1437: 1370}[limit] }) {
+		t.Error("a load that went only roughly with the steps has passed")
+	}
+	if !stepFor(3, rating, 1437, func(limit power.Watts) float64 { return 0.91 * float64(limit) }) {
+		t.Error("a sound part has not passed")
+	}
+}
+
+func TestAStepThatNoiseWouldAlwaysHideIsNotWaitedFor(t *testing.T) {
+	if stepFor(10, Rating{Sensor: datasheet.Sensor{Error: 0.05}, Span: 7, Reach: time.Second}, 1201, func(power.Watts) float64 { return 1200 }) {
+		t.Error("it has passed")
 	}
 }
