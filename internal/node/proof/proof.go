@@ -83,6 +83,7 @@ type stretch struct {
 	Sample     // the last
 	began      clock.Time
 	sum, count float64
+	short      bool // the draw has dwelt there, but the sensor's noise calls for more samples
 }
 
 func (s *stretch) add(next Sample) {
@@ -128,16 +129,20 @@ func (p *Proof) Observe(r Rating, s Sample) {
 	if p.next.add(s); s.At.Sub(p.next.began) < Dwell {
 		return
 	}
-	whole := p.next
+	whole, mayYetFollow := p.next, stepped && s.At.Sub(p.held.At) <= r.Reach
 	if r.needsMore(whole, p.stepSize(r, s)) {
-		if stepped && s.At.Sub(p.held.At) <= r.Reach { // the earlier samples may still show the old limit
+		if mayYetFollow && (whole.mean()-p.held.mean())/float64(step) < 0.75 { // they may still show the old limit
 			p.next = stretch{}
 			p.next.add(s)
 		}
+		p.next.short = true
 		return
 	}
-	if p.next = (stretch{}); stepped && !r.follows(p.held, whole) { // it may yet
-		return
+	if p.next = (stretch{}); stepped && !r.follows(p.held, whole) {
+		if mayYetFollow {
+			return
+		}
+		p.step, stepped = 0, false // the next step starts from here
 	}
 	if p.held, p.holds = whole, true; stepped {
 		p.step, p.rose, p.fell = step, p.rose || step > 0 && p.fell, p.fell || step < 0
@@ -162,7 +167,7 @@ func (p *Proof) Complete() bool { return p.rose && p.fell }
 func (p *Proof) Tell(all *device.Parts, number int) {
 	bit := uint64(1) << (number % 64)
 	if all.Limited |= bit; !p.holds {
-		if p.next.At.Sub(p.next.began) >= Dwell {
+		if p.next.short {
 			all.Averaging |= bit
 		}
 		return
