@@ -6,6 +6,7 @@ type Draw struct {
 	Loads   []LoadTerms   `json:"loads"`
 
 	Circuits *CircuitDraws `json:"circuits,omitempty" doc:"If they were asked for"`
+	Catches  []Catch       `json:"catches,omitempty" doc:"The last word on each meter that has read under its nodes. Those of circuits come only if circuits were asked for"`
 
 	GrossW       int64 `json:"gross_w" doc:"The lowest of the cap and the limits in effect"`
 	FeedW        int64 `json:"feed_w"`
@@ -15,7 +16,7 @@ type Draw struct {
 	UnseenW      int64 `json:"unseen_w" doc:"The most by which one node's sensor can be off, if its window leaves out a part of each sample"`
 	MisdatedMS   int64 `json:"misdated_ms" doc:"By how much their ages may be wrong"`
 	ShortestTTLS int64 `json:"shortest_ttl_s" doc:"Of a load that has a fallback. Under it, a reading counts for one second"`
-	TakesLosses  bool  `json:"takes_losses,omitempty" doc:"A load may have losses, and a line dead. Roots of 0.6.0 refuse those"`
+	TakesLosses  bool  `json:"takes_losses,omitempty" doc:"A load may have losses and catches, and a line dead. Roots of 0.6.0 refuse those"`
 }
 
 // DrawnSecond is the nodes' mean draw in one second.
@@ -57,6 +58,19 @@ type Losses struct {
 	PPM          int64 `json:"ppm" minimum:"0" maximum:"1000000" doc:"The millionths by which the meter sees more than the nodes' sensors"`
 	ForW         int64 `json:"for_w" minimum:"0" maximum:"10000000000" doc:"The limit whose losses load_w has"`
 	FallbackForW int64 `json:"fallback_for_w" minimum:"0" maximum:"10000000000" doc:"The limit whose losses fallback_w has"`
+}
+
+// Catch says that a meter has read under its own nodes, or is mended since.
+type Catch struct {
+	Load     string `json:"load,omitempty" doc:"Set in an answer"`
+	Circuit  string `json:"circuit,omitempty" maxLength:"63" doc:"If the load is a table"`
+	Source   uint32 `json:"source,omitempty" doc:"The same under any name of the meter"`
+	MeterW   int64  `json:"meter_w,omitempty" minimum:"0" maximum:"10000000000" doc:"What it read"`
+	NodesW   int64  `json:"nodes_w,omitempty" minimum:"0" maximum:"10000000000" doc:"What its nodes drew then"`
+	OtherW   int64  `json:"other_w,omitempty" minimum:"0" maximum:"10000000000" doc:"The most that the other loads drew then"`
+	Mended   bool   `json:"mended,omitempty"`
+	AgeMS    int64  `json:"age_ms,omitempty" doc:"Since it was caught, or found mended"`
+	Revision uint64 `json:"revision,omitempty" doc:"That saved it. A meter is mended only by a call that names the revision of its catch"`
 }
 
 // CircuitTable is what meters take off circuits' limits.

@@ -155,6 +155,8 @@ type SetLoad struct {
 
 	Meter *Metered      `json:"meter,omitempty" doc:"From a reader such as wattlease meter, whose load_w includes a margin. A cap must then leave room for the fallback"`
 	Table *CircuitTable `json:"table,omitempty" doc:"Makes it a load on circuits. It then needs a TTL, and load_w is 0"`
+
+	Catches []Catch `json:"catches,omitempty" maxItems:"1000" doc:"News of the load's meters that have read under their nodes"`
 }
 
 // RemoveLoad forgets a load.

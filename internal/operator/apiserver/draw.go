@@ -23,6 +23,7 @@ func (s *server) draw(ctx context.Context, in *struct {
 		now = r.BillClock().Now
 		if draw = overview.DescribeDraw(r.State(), recent, now); in.Circuits {
 			draw.Circuits = overview.ListCircuits(r.State())
+			overview.AddCircuitCatches(&draw, r.State(), now)
 		}
 	})
 	if err == nil && in.Circuits {

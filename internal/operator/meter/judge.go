@@ -18,7 +18,9 @@ func (m *Meter) Judge(now clock.Time, values []Value) (nodes *power.Watts, _ err
 	}
 	ended := now.Add(-m.Late - age)
 	b, err := m.boundOf(reading{watts: Sum(values), ended: span{ended.Add(-m.Sample), ended}})
-	if errors.Is(err, errNoDraw) {
+	if errors.Is(err, errNoDraw) && m.caught != nil {
+		return nil, m.explainCatch()
+	} else if errors.Is(err, errNoDraw) {
 		return nil, nil
 	}
 	if m.isUnderNodes(b) {

@@ -36,6 +36,7 @@ const (
 // Terms are what an operator knows of a meter, and of the loads behind it.
 type Terms struct {
 	Name          string
+	Source        uint32 // is the same under any name of the meter; 0 if unknown
 	IncludesNodes bool
 
 	Sample time.Duration // a reading is the mean over this long
@@ -78,6 +79,7 @@ func New(now clock.Time, terms Terms, cluster *Cluster) *Meter {
 
 // Next returns the load that is to be sent now, if any. It follows each Cluster.Hear.
 func (m *Meter) Next(now clock.Time) (_ api.SetLoad, due bool) {
+	m.HearCatches(now, m.cluster.Draw, m.Name, "")
 	m.lineUp(now)
 	ttl, fallback := m.cluster.ttlFor(m.lasts()), int64(m.withOverhead(float64(m.OtherMost), m.cluster.FeedW))
 	request := api.SetLoad{Name: m.Name, LoadW: fallback, TTLS: &ttl, FallbackW: &fallback, Meter: &api.Metered{IncludesNodes: m.IncludesNodes}}
@@ -89,9 +91,10 @@ func (m *Meter) Next(now clock.Time) (_ api.SetLoad, due bool) {
 	} else {
 		m.steadier = steadier{}
 	}
+	request.Catches = m.tellCatch(now, nil, "")
 	switch newTerms := saved.TTLS != ttl || saved.FallbackW != fallback; {
-	case m.StandsBy(now):
-	case newTerms:
+	case m.StandsBy(now) && request.Catches == nil:
+	case newTerms || request.Catches != nil:
 		request.LoadW, due = max(request.LoadW, saved.LoadW), true
 	case believed:
 		due = request.LoadW > saved.LoadW || m.isDue(now, m.lasts())

@@ -37,6 +37,7 @@ type building struct {
 	silent  power.Watts
 
 	load     api.LoadTerms
+	catches  keptCatches
 	setAt    clock.Time
 	setters  []int // the reader of each load that was set
 	ceilings []power.Watts
@@ -135,8 +136,10 @@ func (b *building) serve(number int, r *reader) {
 			AgeMS: int64(len(b.draws)-first) * tick.Milliseconds(), MeasuredW: int64(mean(b.draws[first:first+perSecond]) - b.silent), UnmeasuredW: int64(b.silent),
 		})
 	}
+	draw.Catches, draw.TakesLosses = b.catches.at(b.now), b.catches != nil
 	r.cluster.Hear(b.now, draw)
 	if load, due := r.Next(b.now); due {
+		b.catches.save(b.now, load, b.load.Revision+1)
 		b.load = api.LoadTerms{Name: load.Name, LoadW: load.LoadW, TTLS: *load.TTLS, FallbackW: *load.FallbackW, Revision: b.load.Revision + 1}
 		b.setAt, b.setters = b.now, append(b.setters, number)
 		r.Saved(b.load.Revision)

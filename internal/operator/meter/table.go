@@ -37,6 +37,7 @@ type Table struct {
 
 	reviewed    clock.Time
 	pending     []api.CircuitLoad // each circuit's line as last sent
+	catches     []api.Catch       // the news of the last review, until it is sent
 	inStep      bool              // the roots have those
 	betterSince clock.Time        // 0 unless this reader is in less doubt than the one that sends
 }
@@ -76,8 +77,9 @@ func NewTable(name string, circuits []*Circuit, cluster *Cluster) *Table {
 
 // Review takes an answer of the roots' that has the circuits' draws, and works out the meters' lines. It comes before the first Next.
 func (t *Table) Review(now clock.Time, d api.Draw) {
-	t.reviewed = now
+	t.reviewed, t.catches = now, nil
 	t.hearDead(now, d)
+	catches := indexCatches(d.Catches)
 	for _, c := range t.Circuits {
 		i, found := slices.BinarySearch(d.Circuits.Names, c.Name)
 		if c.Missing = !found; c.Meter == nil {
@@ -89,7 +91,9 @@ func (t *Table) Review(now clock.Time, d api.Draw) {
 			c.cluster.hearCircuit(now, d.Circuits, i)
 			c.cluster.FeedW = c.cluster.GrossW + int64(c.Meter.OtherMost)
 		}
+		c.Meter.hearCatches(now, catches, t.Name, c.Name)
 		c.review(now)
+		t.catches = c.Meter.tellCatch(now, t.catches, c.Name)
 	}
 }
 
@@ -211,7 +215,7 @@ func (t *Table) Next(now clock.Time) (_ api.SetLoad, due bool) {
 	} else if t.betterSince == 0 {
 		t.betterSince = now
 	}
-	if t.StandsBy(now) {
+	if t.StandsBy(now) && t.catches == nil {
 		return api.SetLoad{}, false
 	}
 	table := api.CircuitTable{Lines: []api.CircuitLoad{}}
@@ -225,11 +229,12 @@ func (t *Table) Next(now clock.Time) (_ api.SetLoad, due bool) {
 			table.Lines, t.pending[i] = append(table.Lines, c.line), c.line
 		}
 	}
-	if len(table.Lines) == 0 && !t.isDue(now, lastsLong) {
+	if len(table.Lines) == 0 && t.catches == nil && !t.isDue(now, lastsLong) {
 		return api.SetLoad{}, false
 	}
-	t.sent, t.inStep = now, false
-	return api.SetLoad{Name: t.Name, TTLS: new(t.cluster.ttlFor(lastsLong)), Table: &table}, true
+	request := api.SetLoad{Name: t.Name, TTLS: new(t.cluster.ttlFor(lastsLong)), Table: &table, Catches: t.catches}
+	t.sent, t.inStep, t.catches = now, false, nil
+	return request, true
 }
 
 // Saved takes the revision of the load that Next returned. Without it, the next has the whole table.

@@ -27,6 +27,7 @@ type hall struct {
 	zero    map[string]bool    // the meters that read so
 
 	load                   api.LoadTerms
+	catches                keptCatches
 	lines                  map[string]api.CircuitLoad
 	calls, changed, wholes int
 	setter                 int
@@ -70,7 +71,7 @@ func (h *hall) run(length time.Duration) {
 }
 
 func (h *hall) serve(number int, r *tableReader) {
-	draw := api.Draw{LoweringMS: 6000, ShortestTTLS: 12, TakesLosses: true, Loads: []api.LoadTerms{h.load}, Circuits: &h.draws}
+	draw := api.Draw{LoweringMS: 6000, ShortestTTLS: 12, TakesLosses: true, Loads: []api.LoadTerms{h.load}, Circuits: &h.draws, Catches: h.catches.at(h.now)}
 	if time.Duration(h.now)%time.Second == 0 || r.cluster.LoweringMS == 0 {
 		for _, c := range r.Circuits {
 			h.poll(r, c)
@@ -87,6 +88,7 @@ func (h *hall) serve(number int, r *tableReader) {
 	case load.Table.After != h.load.Revision:
 		h.t.Fatalf("a change of revision %d is sent to %d", load.Table.After, h.load.Revision)
 	}
+	h.catches.save(h.now, load, h.load.Revision+1)
 	for _, line := range load.Table.Lines {
 		h.lines[line.Circuit] = line
 	}

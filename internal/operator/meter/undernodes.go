@@ -8,6 +8,7 @@ import (
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/power"
+	"wattlease/internal/operator/api"
 )
 
 // A meter that includes the nodes is wrong if it leaves the other loads less than nothing, even with all the errors of its file. Such a
@@ -27,6 +28,9 @@ type suspicions struct {
 
 	history []showing // the last readings since it was caught
 	above   int       // how many of those in a row were above the nodes
+
+	told  api.Catch // as the roots have it; zero if they have none
+	heard uint64    // the revision of the last word that was taken in
 }
 
 // Catch is what a later reader must know of a meter that was caught.
@@ -43,6 +47,8 @@ func (m *Meter) Caught() (Catch, bool) {
 // Resume takes over what an earlier reader caught at some time.
 func (m *Meter) Resume(c Catch, at clock.Time) {
 	m.caught, m.at, m.other = &showing{c.MeterW, c.NodesW}, at, c.OtherW
+	m.above, m.windows = 0, nil
+	m.disbelieve(m.explainCatch())
 }
 
 // Pardon takes the meter for mended.
@@ -107,9 +113,13 @@ func (m *Meter) isMended(at clock.Time) bool {
 		m.Pardon()
 		return true
 	}
-	m.complaint = fmt.Errorf("it has read %v while the nodes behind it drew %v, and has not gained since; if it is mended, remove the file that this log has named",
-		power.Watts(m.caught.meter).Round(), power.Watts(m.caught.nodes).Round())
+	m.complaint = m.explainCatch()
 	return false
+}
+
+func (m *Meter) explainCatch() error {
+	return fmt.Errorf("it has read %v while the nodes behind it drew %v, and has not gained since; if it is mended, remove the file that a running reader's log names",
+		power.Watts(m.caught.meter).Round(), power.Watts(m.caught.nodes).Round())
 }
 
 func (m *Meter) hasJumped(earlier, lately []showing) bool {

@@ -30,9 +30,30 @@ func DescribeDraw(s *state.State, recent []draws.Total, now int64) api.Draw {
 				terms.Troubled++
 			}
 		}
-		d.Loads = append(d.Loads, terms)
+		if d.Loads = append(d.Loads, terms); len(l.Table) == 0 {
+			d.Catches = addCatches(d.Catches, &l, now)
+		}
 	}
 	return d
+}
+
+func addCatches(all []api.Catch, l *state.Load, now int64) []api.Catch {
+	for _, c := range l.Catches {
+		all = append(all, api.Catch{
+			Load: l.Name, Circuit: c.Circuit, Source: c.Source, MeterW: int64(c.Meter), NodesW: int64(c.Nodes), OtherW: int64(c.Other),
+			Mended: c.Mended, AgeMS: now - c.At, Revision: c.Revision,
+		})
+	}
+	return all
+}
+
+// AddCircuitCatches takes the time as DescribeDraw does.
+func AddCircuitCatches(d *api.Draw, s *state.State, now int64) {
+	for i := range s.Schedule.Loads {
+		if l := &s.Schedule.Loads[i]; len(l.Table) > 0 {
+			d.Catches = addCatches(d.Catches, l, now)
+		}
+	}
 }
 
 // loadsLowering returns how long the draw may take to follow a higher load. What a hall's own nodes cannot give comes off other halls.
@@ -61,6 +82,12 @@ func FillLoad(in *api.SetLoad, r *state.Request) {
 				Doubted: l.Doubted, Alone: power.Watts(l.AloneW), Lost: l.Lost,
 			})
 		}
+	}
+	for _, c := range in.Catches {
+		r.Catches = append(r.Catches, state.Catch{
+			Circuit: c.Circuit, Source: c.Source, Meter: power.Watts(c.MeterW), Nodes: power.Watts(c.NodesW), Other: power.Watts(c.OtherW),
+			Mended: c.Mended, At: c.AgeMS, Revision: c.Revision,
+		})
 	}
 	if m := in.Meter; m != nil {
 		r.Meter = state.Metered{

@@ -52,6 +52,8 @@ type Load struct {
 	Meter Metered       `cbor:",omitzero"`  // as its last reading came with it
 	Table []CircuitLoad `cbor:",omitempty"` // by name, and replaced whole; see circuitloads.go
 	Notes []LineNote    `cbor:",omitempty"` // one for each line of that, or none
+
+	Catches []Catch `cbor:",omitempty" format:"7"` // by circuit, and replaced whole
 }
 
 // sending dates a request. Those that wait out an election are saved in any order, and an
@@ -191,6 +193,7 @@ func (s *State) planLoad(r *Request, l Load) (func(), *Refusal) {
 		if r.Table != nil {
 			r.Table.applyTo(&l)
 		}
+		s.keepCatches(&l, r)
 		sc.Loads = with(sc.Loads, l)
 		s.awaitReading(l)
 		s.logReading(r)

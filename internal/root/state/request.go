@@ -49,6 +49,8 @@ type Request struct {
 	Table *Table          `cbor:",omitempty" format:"6"`
 	Taken int64           `cbor:",omitempty"` // when a reading was first sent, in Unix milliseconds on its meter's clock; 0 if unknown
 
+	Catches []Catch `cbor:",omitempty" format:"7"` // a reader's news of the load's meters
+
 	Circuit string      `cbor:",omitzero" format:"4"` // as in a NamedLimit
 	Share   string      `cbor:",omitzero" format:"4"` // as in a NamedLimit
 	Band    power.Watts `cbor:",omitzero" format:"4"` // as in a Schedule

@@ -71,15 +71,19 @@ func Check(ctx context.Context, f *File, ask func() api.Draw) (all []*Checked) {
 		})
 	}
 	for _, e := range f.Meters {
-		check(Checked{Name: e.Name}, e.Sources, e.Sample, func(p *polled) error { return p.judge(meter.New(heard, e.Terms, &cluster)) })
+		check(Checked{Name: e.Name}, e.Sources, e.Sample, func(p *polled) error {
+			m := meter.New(heard, e.Terms, &cluster)
+			m.HearCatches(heard, draw, e.Name, "")
+			return p.judge(m)
+		})
 	}
 	for _, e := range f.Circuits {
 		c := e.follow(0)
 		if e.Meter != nil {
-			check(Checked{Name: e.Name, Circuit: true}, e.Meter.Sources, e.Meter.Sample, func(p *polled) error { return cmp.Or(e.checkAgainst(draw, c, heard), p.judge(c.Meter)) })
+			check(Checked{Name: e.Name, Circuit: true}, e.Meter.Sources, e.Meter.Sample, func(p *polled) error { return cmp.Or(e.checkAgainst(draw, f.Group, c, heard), p.judge(c.Meter)) })
 		}
 		for feed, sources := range e.FeedSources {
-			check(Checked{Name: e.Name, Circuit: true, Feed: feedNames[feed]}, sources, meter.FeedPoll, func(p *polled) error { return cmp.Or(e.checkAgainst(draw, c, heard), p.judgeFeed(e.Feeds)) })
+			check(Checked{Name: e.Name, Circuit: true, Feed: feedNames[feed]}, sources, meter.FeedPoll, func(p *polled) error { return cmp.Or(e.checkAgainst(draw, f.Group, c, heard), p.judgeFeed(e.Feeds)) })
 		}
 	}
 	_ = reading.Wait() // each has kept its own error
@@ -118,11 +122,11 @@ func (p *polled) awaitNewer(ctx context.Context, sources Sources, every time.Dur
 }
 
 // checkAgainst gives a circuit its draw, and returns what keeps the file's terms from holding there.
-func (e *CircuitEntry) checkAgainst(draw api.Draw, c *meter.Circuit, now clock.Time) error {
+func (e *CircuitEntry) checkAgainst(draw api.Draw, load string, c *meter.Circuit, now clock.Time) error {
 	if draw.Circuits == nil {
 		return nil
 	}
-	meter.NewTable("", []*meter.Circuit{c}, nil).Review(now, draw)
+	meter.NewTable(load, []*meter.Circuit{c}, nil).Review(now, draw)
 	i, found := slices.BinarySearch(draw.Circuits.Names, e.Name)
 	if !found {
 		return errors.New("the cluster has no such circuit; `wattlease circuit list` shows them")

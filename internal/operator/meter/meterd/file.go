@@ -154,6 +154,9 @@ func (p *parser) meter(s *section, name string) (e Entry) {
 		s.require(e.IncludesNodes || !s.has(key), key, "means nothing unless the meter includes the nodes")
 	}
 	e.Sources = p.sources(s, source.Asking{Within: e.StaleAfter(), Every: e.Sample / 2, Fresh: e.PollEvery() / 2}, true)
+	if p.first == nil {
+		e.Source = source.Fingerprint(e.Sources)
+	}
 	return e
 }
 

@@ -4,6 +4,7 @@ package source
 
 import (
 	"context"
+	"hash/fnv"
 
 	"wattlease/internal/operator/meter"
 )
@@ -31,4 +32,16 @@ func identity(s Source) [3]any {
 		return [...]any{s.String(), s.batch.Authorization, nil}
 	}
 	return [...]any{s, nil, nil}
+}
+
+// Fingerprint tells one meter's sources from another's. It has no secret in it.
+func Fingerprint(sources []Source) uint32 {
+	hash := fnv.New32a()
+	for _, s := range sources {
+		_, _ = hash.Write([]byte(s.String()))
+		if m, isModbus := s.(*Modbus); isModbus {
+			_, _ = hash.Write([]byte{m.Unit})
+		}
+	}
+	return hash.Sum32()
 }
