@@ -43,6 +43,7 @@ func TestAFileIsReadWithItsDefaults(t *testing.T) {
 			t.Fatal(err)
 		}
 		want := meter.Terms{Name: "building", IncludesNodes: true, Sample: time.Second, Late: 3 * time.Second, LateError: 500 * time.Millisecond, Error: 0.005, OtherMost: 4e6, OtherRise: 400e3, NodeError: 0.005}
+		want.Source = source.Fingerprint(file.Meters[0].Sources)
 		m := file.Meters[0].Sources[0].(*source.Modbus)
 		if file.Meters[0].Terms != want || m.String() != "modbus 127.0.0.1:502, register 100" || m.Scale != 1000 || m.Unit != 1 {
 			t.Errorf("got %+v and %+v", file.Meters[0].Terms, m)
