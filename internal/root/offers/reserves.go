@@ -98,12 +98,13 @@ func (b *Books) Keepings() (keepings []state.Keeping) {
 	return keepings
 }
 
+// keepsNewReserve goes by the offers that were sent. One that is only saved can be withdrawn, and its watts are then free at once.
 func (e *Enclave) keepsNewReserve() bool {
 	if e.Whole().reserve.Unkept == 0 || e.tenure.summarized == 0 {
 		return false
 	}
 	for _, n := range e.lines {
-		if r := &n.reserve; r.Watts > 0 && (r.holding < r.Watts || r.holding > n.Held() || n.sendable() < r.Watts) {
+		if r := &n.reserve; r.Watts > 0 && (r.holding < r.Watts || r.holding > n.account.Sent() || n.sendable() < r.Watts) {
 			return false
 		}
 	}
