@@ -179,3 +179,18 @@ func TestANewQuarantinesTestBorrowsNoOtherReserve(t *testing.T) {
 		t.Errorf("the second device is not being tested: %s", s.potentials())
 	}
 }
+
+func TestAReserveIsOfferedToAManagerThatHasYetToHearOfIt(t *testing.T) {
+	sheet, _ := datasheet.Named("inband")
+	s := newScriptOn(t, sheet, 3, 3000)
+	s.disobey(s.node(1))
+	s.wait(15 * time.Second)
+	s.setDemand(s.node(1), lowest)
+	passed := func() bool { return s.log.state.Node("n1").Overdraw == 0 }
+	s.lose(func(from, to *process, m wire.Message) bool { return traffic(nil, nil, wire.KindRoster)(from, to, m) && passed() })
+	s.until("its probation is over", passed)
+	s.wait(time.Second)
+	if e := s.log.state.Enclave(s.log.state.Node("n1").Enclave); e.Offer < highest-lowest {
+		t.Errorf("its enclave is offered %v: %s", e.Offer, s.potentials())
+	}
+}
