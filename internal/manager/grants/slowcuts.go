@@ -22,7 +22,7 @@ const mostCuts = 16
 type slowCut struct {
 	headroom power.Watts
 	sent     clock.Time
-	begun    clock.Time // by when a sound device has begun to write it
+	begun    clock.Time // when a sound device began to write it, or a write that it waits for
 	seq      uint64
 	arrived  bool
 	followed bool // another write has landed since, so nothing higher than that is on its way
@@ -35,7 +35,7 @@ func (n *Lease) noteCut(now clock.Time, headroom power.Watts) {
 		n.cuts = nil
 	case last < 0 || headroom < n.cuts[last].headroom && last < mostCuts:
 		cut := slowCut{headroom: headroom, sent: now, begun: now, seq: n.seq}
-		if n.granted != n.landed || n.terms.FloorPending { // another write is under way
+		if n.terms.FloorPending { // no report shows when that write lands
 			cut.begun = now.Add(lease.Settling(n.terms.Timing.Write))
 		}
 		n.cuts = append(n.cuts, cut)

@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -71,5 +73,39 @@ func TestOtherSlowDevicesAreCutInTimeForOneWhoseCutWaitsAndThenFails(t *testing.
 				t.Errorf("the settings sum to %v: %s", sum, s.potentials())
 			}
 		})
+	}
+}
+
+func TestOtherSlowDevicesAreCutInTimeForSeveralWhoseCutsWaitAndThenFail(t *testing.T) {
+	device, _ := datasheet.Named("redfish")
+	for _, firstLands := range []bool{false, true} {
+		for _, after := range []time.Duration{0, 700 * time.Millisecond, 1400 * time.Millisecond} {
+			t.Run(fmt.Sprint(after, " and the first lands: ", firstLands), func(t *testing.T) {
+				l := tinyLayout("n", 3, 3, 1, 4, 4*lowest+6000)
+				l.genesis.Device, l.sheets = device, slices.Repeat([]datasheet.Sheet{{Range: usualRange, Device: device}}, len(l.nodes))
+				s := newScriptIn(t, l)
+				s.allowForHolds()
+				failing := []*node{s.node(1), s.node(2), s.node(3)}
+				s.save(state.Request{Kind: state.SetHardware, Nodes: "n[1-3]", Max: lowest + 500})
+				s.wait(2 * time.Minute)
+				before := map[*node]uint64{}
+				for _, n := range failing {
+					before[n], n.flaws.takesNoWrite = n.writes, !firstLands
+				}
+				s.ask(state.Request{Kind: state.SetHardware, Nodes: "n[1-3]", Max: lowest + 400})
+				s.until("writes are under way", func() bool {
+					return !slices.ContainsFunc(failing, func(n *node) bool { return n.writes == before[n] })
+				})
+				for _, n := range failing {
+					n.flaws.takesNoWrite = true
+				}
+				s.wait(after)
+				s.save(capOf(1600))
+				s.wait(loweringLimit - 100*time.Millisecond)
+				if sum := s.node(1).limit() + s.node(2).limit() + s.node(3).limit() + s.node(4).limit(); sum > 4*lowest+1600 {
+					t.Errorf("the settings sum to %v: %s", sum, s.potentials())
+				}
+			})
+		}
 	}
 }
