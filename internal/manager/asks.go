@@ -72,7 +72,9 @@ func (e *enclave) forceCuts(now clock.Time) {
 		e.forced, e.forcedBefore = now, e.forced
 	}
 	slices.SortStableFunc(able, furthest)
-	slices.SortStableFunc(unable, furthest)
+	slices.SortStableFunc(unable, func(x, y *member) int { // others must make room for a cut that waits behind another
+		return cmp.Or(cmp.Compare(x.lease.WaitingCuts(), y.lease.WaitingCuts()), furthest(x, y))
+	})
 	for _, n := range able {
 		if (n.aboveShare() > 0 || lacking <= covered) && slices.ContainsFunc(n.limits, (*limit).overflows) {
 			n.cutTo(now, min(n.share(), n.lease.Offer()-n.slightCut(now)))

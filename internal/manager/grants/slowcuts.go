@@ -22,7 +22,6 @@ const mostCuts = 16
 type slowCut struct {
 	headroom power.Watts
 	sent     clock.Time
-	begun    clock.Time // when a sound device began to write it, or a write that it waits for
 	seq      uint64
 	arrived  bool
 	followed bool // another write has landed since, so nothing higher than that is on its way
@@ -34,11 +33,7 @@ func (n *Lease) noteCut(now clock.Time, headroom power.Watts) {
 	case headroom >= n.landed || n.terms.Timing.HasTimer():
 		n.cuts = nil
 	case last < 0 || headroom < n.cuts[last].headroom && last < mostCuts:
-		cut := slowCut{headroom: headroom, sent: now, begun: now, seq: n.seq}
-		if n.terms.FloorPending { // no report shows when that write lands
-			cut.begun = now.Add(lease.Settling(n.terms.Timing.Write))
-		}
-		n.cuts = append(n.cuts, cut)
+		n.cuts = append(n.cuts, slowCut{headroom: headroom, sent: now, seq: n.seq})
 	}
 }
 
@@ -51,23 +46,24 @@ func (n *Lease) hearCut(r *wire.Report) {
 	for i := range n.cuts {
 		c := &n.cuts[i]
 		if c.arrived = c.arrived || r.Awaits > c.seq; r.Landed != n.landed {
-			c.begun, c.followed = n.heard, r.Landed < n.landed
+			c.followed = r.Landed < n.landed
 		}
 	}
 }
 
-// lateCut reports whether the node's oldest cut has not shown in the time of one write, and whether a sound device would have shown it by now.
-func (n *Lease) lateCut(now clock.Time) (late, missed bool) {
+// cutIsLate reports whether the node's oldest cut has not arrived in its time, or has not shown in the time of one write.
+func (n *Lease) cutIsLate(now clock.Time) bool {
 	if len(n.cuts) == 0 {
-		return false, false
+		return false
 	}
-	c, allowed := &n.cuts[0], lease.Settling(n.terms.Timing.Write)+lease.NodeRenewal
-	if !c.arrived {
-		missed = now.Sub(c.sent) > longestDelivery
-		return missed, missed
+	if !n.cuts[0].arrived {
+		return now.Sub(n.cuts[0].sent) > longestDelivery
 	}
-	return now.Sub(c.sent) > allowed, now.Sub(c.begun) > allowed
+	return now.Sub(n.cuts[0].sent) > lease.Settling(n.terms.Timing.Write)+lease.NodeRenewal
 }
+
+// WaitingCuts returns how many cuts of a device with no timer have yet to land. Another would wait behind those.
+func (n *Lease) WaitingCuts() int { return len(n.cuts) }
 
 // ifCutFails returns the headroom that the node is then left with.
 func (n *Lease) ifCutFails() power.Watts {
@@ -77,22 +73,15 @@ func (n *Lease) ifCutFails() power.Watts {
 	return n.account.Sent()
 }
 
-// addMissedCuts counts such nodes as stuck, under a limit that does not fit. A cut that has waited behind another write may yet land in
-// time, but its failure would show too late. So the largest of those counts too. If all did, each step of a falling cap would bring more cuts.
+// addMissedCuts counts such nodes as stuck, under a limit that does not fit. A cut that has waited
+// behind another write may yet land in time, but it counts too, since its failure would show too late.
 func (l *Limit) addMissedCuts(now clock.Time) {
 	if l.ledger.Fits() {
 		return
 	}
-	var waiting *Lease
 	for _, n := range l.leases {
-		switch late, missed := n.lateCut(now); {
-		case missed:
-			l.Stuck[&n.account] = n.account.Sent()
-		case late && (waiting == nil || n.ifCutFails()-n.Offer() > waiting.ifCutFails()-waiting.Offer()):
-			waiting = n
+		if n.cutIsLate(now) {
+			l.Stuck[&n.account] = max(l.StuckWith(n), n.ifCutFails())
 		}
-	}
-	if waiting != nil {
-		l.Stuck[&waiting.account] = max(l.StuckWith(waiting), waiting.ifCutFails())
 	}
 }

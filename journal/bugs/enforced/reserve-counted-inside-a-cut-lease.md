@@ -8,4 +8,4 @@
 
 **Cost.** The reserve of a silent enclave counts twice from when its offer is cut until its lease lapses.
 
-**Tests.** `TestAReserveCountsBesideALeaseThatIsCutUnderIt`. The leader's half has no test of its own.
+**Tests.** `TestAReserveCountsBesideALeaseThatIsCutUnderIt`, and for the leader's half `TestAnOfferWithNoRoomForAReserveFreesNothingUntilTheLogKnows`.

@@ -14,10 +14,9 @@ That also covers a BMC that refuses the write.
 | Counted as stuck once one write's time has passed | Result |
 |---|---|
 | Every cut that still waits | In time. But under a cap that falls each second most cuts wait, and nodes were written 7.5 times a minute, where a test allows 6.5 |
-| **The largest of them under each limit** | In time, and that test passes |
+| The largest of them under each limit | That test passes, with 5.5. But when three such cuts failed at once, four nodes were up to 674 W over their cap after 5 s |
+| **Every cut that still waits, and forced cuts go first to nodes that have none waiting** | In time for any number, with 6.0 writes a minute |
 
-**What remains.** If several such cuts fail at once in one enclave, what passes the largest can still be a `write` and 2 s late.
+**Cost.** The first fix had none: of 800 seeds from 140000005000, 92 miss `reuse`, before and after. With the second, a lowering that meets writes under way takes those nodes' cuts from the others too, until they are raised again.
 
-**Cost.** The first fix had none: of 800 seeds from 140000005000, 92 miss `reuse`, before and after. With the second, a lowering that meets a write under way takes up to one node's cut more from the others, until they are raised again.
-
-**Tests.** `TestOtherSlowDevicesAreCutInTimeForOneThatHearsNoCut`, `TestOtherSlowDevicesAreCutInTimeForOneWhoseCutWaitsAndThenFails`, and the script `deaf-bmc-delays-a-lowering`.
+**Tests.** `TestOtherSlowDevicesAreCutInTimeForOneThatHearsNoCut`, `TestOtherSlowDevicesAreCutInTimeForOneWhoseCutWaitsAndThenFails`, `TestOtherSlowDevicesAreCutInTimeForSeveralWhoseCutsWaitAndThenFail`, and the script `deaf-bmc-delays-a-lowering`.

@@ -29,3 +29,4 @@
 - [A restarted reader believed a meter that had been caught](restart-forgets-a-caught-meter.md)
 - [A dead source whose last sample was dated ahead passed for live](dead-source-dated-ahead.md)
 - [A rack's load chased its own swings](rack-chases-its-own-swings.md)
+- [A reader on a new machine believed a meter that another had caught](new-reader-believes-a-caught-meter.md)

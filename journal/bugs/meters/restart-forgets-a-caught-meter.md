@@ -8,6 +8,6 @@
 
 **Fix.** The reader keeps a file for each caught meter in its cache, and an operator removes that file to say so. Keeping it in the roots would also tell a reader on a new machine, but needs a stored field for each circuit and a new request to clear it.
 
-**Cost.** A reader on a machine that ran none when the meter was caught still starts with no doubt.
+**Cost.** A reader on a machine that ran none when the meter was caught still started with no doubt, until [the roots kept it too](new-reader-believes-a-caught-meter.md).
 
 **Tests.** `TestACaughtMeterIsKnownToTheNextReaderUntilItsFileIsRemoved` and `TestTheNextReaderGoesOnDoubtingAMeterThatWasCaught`; script `restarted-reader-believes-a-caught-meter`.
