@@ -9,14 +9,12 @@ None of these has a script. They come from the authors of the fixes, and from in
 | With "idle quarantines" forced on, mixed seed 100000000129 once passed a restored site's cap by 237 W | It no longer fails, and was not traced. The reserve's check leaves out sites and named limits |
 | Seed 140825012003 passes a ramped limit by 18 W on `keep` nodes, and 100825094149 has late duplicates. Their checks may be wrong | On 0.6.0; both now draw other stories |
 | Of six stuck nodes on `redfish`, one once ended with no quarantine, and 1,662 W were lent | It may never have been caught. Six later runs were clean |
-| `meter check` says `ok` of a meter that was caught. A renamed circuit may forget that | Seen; read |
 | A node's highest setting may be noted only at its first heartbeat | Read, and not found again |
 
 ## Changes that wait, or are refused
 
 | Suspicion | Evidence |
 |---|---|
-| After an agent's restart, one BMC with a failed sensor keeps a raise of all nodes' floors pending | Seen, on 0.6.0 too |
 | A caught CPU with a raised floor, or an agent of 0.6.0 under a new guard, may never leave its quarantine | Read |
 | A mistyped `--max` on a node behind a BMC may refuse its `node on` until its machine has been heard | Read |
 | At 250,000 nodes under 7,000 circuits, `node off` of 249,000 was undecided after 60 s, and removing them coincided with an election | Once each |
