@@ -126,9 +126,14 @@ func (p *Proof) Observe(r Rating, s Sample) {
 	if p.holds {
 		p.held.At = s.At
 	}
-	if p.next.add(s); s.At.Sub(p.next.began) < Dwell {
-		return
+	if p.next.add(s); s.At.Sub(p.next.began) >= Dwell {
+		p.weigh(r, s, stepped)
 	}
+}
+
+// weigh follows a sample with which the draw has dwelt at its limit. stepped says that this has taken a step since held.
+func (p *Proof) weigh(r Rating, s Sample, stepped bool) {
+	step := s.Limit - p.held.Limit
 	whole, mayYetFollow := p.next, stepped && s.At.Sub(p.held.At) <= r.Reach
 	if r.needsMore(whole, p.stepSize(r, s)) {
 		if mayYetFollow && (whole.mean()-p.held.mean())/float64(step) < 0.75 { // they may still show the old limit

@@ -187,7 +187,9 @@ func TestAReserveIsOfferedToAManagerThatHasYetToHearOfIt(t *testing.T) {
 	s.wait(15 * time.Second)
 	s.setDemand(s.node(1), lowest)
 	passed := func() bool { return s.log.state.Node("n1").Overdraw == 0 }
-	s.lose(func(from, to *process, m wire.Message) bool { return traffic(nil, nil, wire.KindRoster)(from, to, m) && passed() })
+	s.lose(func(from, to *process, m wire.Message) bool {
+		return traffic(nil, nil, wire.KindRoster)(from, to, m) && passed()
+	})
 	s.until("its probation is over", passed)
 	s.wait(time.Second)
 	if e := s.log.state.Enclave(s.log.state.Node("n1").Enclave); e.Offer < highest-lowest {
