@@ -77,9 +77,11 @@ func TestARunThatEndsBetweenTwoPagesIsListedOnce(t *testing.T) {
 		}
 		query.After, query.Limit = found.Next, 10
 	}
-	page(1, []billing.Record{run("b", 0, 0), run("c", 0, 0), run("d", 0, 0), run("e", 0, 0)}, run("a", 500, 1))
-	page(3, []billing.Record{run("b", 0, 0), run("d", 700, 0)}, run("a", 500, 1), run("c", 600, 2), run("e", 600, 3))
-	if listed != "edcba" {
+	revived, endedAgain := run("f", 0, 1), run("f", 700, 1)
+	revived.FirstEnded, endedAgain.FirstEnded = 400, 400
+	page(1, []billing.Record{run("b", 0, 0), run("c", 0, 0), run("d", 0, 0), run("e", 0, 0), revived}, run("a", 500, 1))
+	page(3, []billing.Record{run("b", 0, 0), run("d", 700, 0), endedAgain}, run("a", 500, 1), run("c", 600, 2), run("e", 600, 3))
+	if listed != "edcbaf" {
 		t.Errorf("the pages have %s", listed)
 	}
 }

@@ -114,7 +114,7 @@ func (s *Search) Gather(unsaved, moved []billing.Record, days []joblog.Day, sift
 			outdated := changed[r.Key]
 			switch changed[r.Key] = true; {
 			case outdated || !s.fits(&r):
-			case r.Listing().Number == 0 || r.Ended == 0:
+			case r.Listing().Number == 0 || r.FirstEnd() == 0: // a run that goes on after its record keeps that one's place
 				file(unsavedDay, &r)
 			default:
 				file(joblog.DayOf(time.UnixMilli(r.FirstEnd())), &r)

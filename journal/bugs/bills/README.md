@@ -122,6 +122,7 @@ Most of these entries patch the design of f1db4f7, in which every root worked ou
 - [Each page of a search read its whole day](page-of-a-search-reads-its-day.md)
 - [Each page of a search read its whole day](page-of-a-search-reads-its-day.md)
 - [A run whose start was dated between two pages was listed twice, or not at all](paged-search-repeats-a-redated-start.md)
+- [A paged search repeated a run that a restore had cut short](paged-search-repeats-a-restored-run.md)
 - [A search repeated the runs that ended between its pages](paged-search-repeats-runs.md)
 - [A paused root billed a job the draw before it](paused-root-misdates-tallies.md)
 - [A job's peak was 0.6% above anything that it drew](peak-from-the-job-before.md)
