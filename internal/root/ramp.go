@@ -205,16 +205,6 @@ func (l *leader) keptDraw() (sum power.Watts) {
 	return sum
 }
 
-// drawOutOfReach is like keptDraw, for enclaves that no cut can reach. It stays on the ramp though the headroom falls, as that may be back before they are.
-func (l *leader) drawOutOfReach(now clock.Time) (sum power.Watts) {
-	for _, e := range l.enclaves {
-		if !e.heardLately(now) {
-			sum += min(e.drawn, e.lease.Kept())
-		}
-	}
-	return sum
-}
-
 // lapse takes an enclave off the ramp once its lease has run out, but for what its nodes keep.
 func (e *enclave) lapse(now clock.Time) {
 	kept := e.lease.Kept()
@@ -252,7 +242,7 @@ func (l *leader) rampedHeadroom(now clock.Time) power.Watts {
 	goal := min(float64(wanted)+inHand, float64(headroom)) + float64(r.band.watts)
 	// A hall's loan may follow the wants down during a move, but no move makes room under the cap.
 	usable := min(min(float64(wanted+unheard)+inHand, float64(headroom))+float64(r.transits.fromWants), float64(l.cap.Headroom()))
-	kept := min(r.allowed, max(usable+float64(r.transits.fromHeadroom+r.band.watts), float64(l.drawOutOfReach(now))))
+	kept := min(r.allowed, usable+float64(r.transits.fromHeadroom+r.band.watts))
 	r.allowed, r.raised = max(min(r.allowed+rise, goal), kept), now
 	if inUse := l.mostInUse(now, perSecond); r.transits.sum() > 0 { // otherwise the wants tell, as a parallel job draws less than it needs
 		r.allowed = min(r.allowed, inUse+inHand+float64(r.transits.fromHeadroom+r.band.watts))

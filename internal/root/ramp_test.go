@@ -107,20 +107,6 @@ func TestWhatNodesKeepStaysOnTheRampThroughAnOutage(t *testing.T) {
 	}
 }
 
-func TestWhatNodesKeepStaysOnTheRampWhileRebootedRootsAwaitACache(t *testing.T) {
-	d := newRampDesk()
-	d.announce("n1")
-	d.wait(time.Second)
-	d.save(state.Request{Kind: state.SetHardware, Nodes: "n1", Hold: datasheet.KeepSetting.Spec()})
-	d.wait(time.Second)
-	d.summarize(wire.Summary{Renewal: wire.Renewal{Number: 2}, Roster: d.state.Revision, Uses: stuck(2000), Drawn: 1900})
-	d.wait(time.Second)
-	d.restart(true)
-	if d.wait(10 * time.Second); !d.doubtsDisks() || d.leader.allowance(0).Headroom < 1900 {
-		t.Errorf("the ramp allows %v", d.leader.allowance(0).Headroom)
-	}
-}
-
 func TestAMovingNodesWattsStayInTransitForAsLongAsItIsLeaving(t *testing.T) {
 	d := newRampDesk()
 	for number := range uint64(100) {

@@ -204,7 +204,12 @@ func TestAFloorBesideAQuarantineInAHallRisesOnlyIntoRoomThatWasMade(t *testing.T
 			s.enforce(state.Request{Kind: state.SetCap, Watts: 2*hallBase + loan})
 			s.wait(5 * time.Second)
 			floor := s.askOf(s.east, floorOf("n3", lowest+700)).Revision
-			enforced := func() bool { return s.east.log.state.Enforced(floor) }
+			enforced := func() bool {
+				if hall := s.east.log.state; hall.Floors()+hall.Held() > hallBase+s.log.state.Enclave(s.east.name).Held {
+					t.Fatalf("floors of %v and leases of %v pass the base and the loan", hall.Floors(), hall.Held())
+				}
+				return s.east.log.state.Enforced(floor)
+			}
 			if s.await(20*time.Second, enforced) != (loan >= highest-lowest+700-hallSpare) {
 				t.Fatalf("the floor is enforced: %v", enforced())
 			}

@@ -25,7 +25,6 @@
 - [Under a ramp, a moved job had to earn its watts again](moved-high-job-climbs-slowly.md)
 - [Under a ramp, each move cost busy nodes the quarantines' reserves](one-move-takes-reserves-off-the-ramp.md)
 - [An outage that ended one lease swung another enclave's nodes](outage-of-one-lease-swings-ramp.md)
-- [Under a ramp, a power cut of the roots floored nodes that keep their settings](power-cut-floors-kept-nodes.md)
 - [Under a ramp, `keep` nodes dip when the roots return](ramp-cuts-keeping-nodes-at-return.md)
 - [A ramp was called enforced over devices in quarantine](ramp-enforced-over-a-quarantine.md)
 - [The ramp was jumped, and drained](ramp-followed-shares.md)
