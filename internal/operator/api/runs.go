@@ -18,6 +18,7 @@ const (
 type Accounting struct {
 	Now      time.Time `json:"now" doc:"By the roots' clocks, in which all dates are to be given"`
 	Bookmark string    `json:"bookmark" doc:"The last one that was saved, or empty"`
+	Began    time.Time `json:"began,omitzero" doc:"When the cluster was created or last recovered. An older bookmark may have gone back"`
 }
 
 // DateRuns says when jobs really ran in a period, and so corrects their bills. It may be repeated.

@@ -3,6 +3,7 @@ package apiserver
 import (
 	"context"
 	"math"
+	"time"
 
 	"wattlease/internal/operator/api"
 	"wattlease/internal/root"
@@ -16,8 +17,11 @@ func (s *server) registerRuns() {
 }
 
 func (s *server) accounting(ctx context.Context, _ *none) (*answer[api.Accounting], error) {
-	bookmark, err := afterBarrier(ctx, s, func(r *root.Root) string { return r.State().Runs.Bookmark })
-	return encode(api.Accounting{Now: s.root.Now().UTC(), Bookmark: bookmark}), err
+	accounting, err := afterBarrier(ctx, s, func(r *root.Root) api.Accounting {
+		return api.Accounting{Bookmark: r.State().Runs.Bookmark, Began: time.Unix(int64(r.State().Epoch), 0).UTC()}
+	})
+	accounting.Now = s.root.Now().UTC()
+	return encode(accounting), err
 }
 
 func fillDates(in *api.DateRuns, r *state.Request) {

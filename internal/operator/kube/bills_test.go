@@ -3,6 +3,7 @@ package kube
 import (
 	"flag"
 	"fmt"
+	"log/slog"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -303,9 +304,14 @@ func comeAndGoUnseen(t *testing.T, restarts bool) {
 		first.kill()
 	}
 	time.Sleep(10 * time.Second)
-	unseen := s.start(runningPod("a", "x", "n001", 7))
+	unseen, daemons := s.start(runningPod("a", "x", "n001", 7)), []*corev1.Pod{runningPod("system", "logs", "n002", 0), runningPod("system", "logs", "n002", 0)}
+	for _, p := range daemons {
+		p.OwnerReferences[0].Kind = "DaemonSet"
+		s.start(p)
+	}
 	time.Sleep(20 * time.Second)
 	s.write(watch.Deleted, unseen)
+	s.write(watch.Deleted, daemons[0])
 	if time.Sleep(10 * time.Second); restarts {
 		s.connect()
 	}
@@ -321,6 +327,26 @@ func comeAndGoUnseen(t *testing.T, restarts bool) {
 			t.Errorf("%s owes %v node-seconds, and pays for %.1f with a gap of %.1f", id, owed, got, report.GapS)
 		}
 	}
+}
+
+func TestEventsAreNotReadForTimeThatARestoreHasLost(t *testing.T) {
+	clustertest.Virtual(t, func(t *testing.T) {
+		s := newSite(t)
+		told := time.Now()
+		time.Sleep(5 * time.Second)
+		seen := s.start(runningPod("a", "x", "n001", 1))
+		time.Sleep(10 * time.Second)
+		s.write(watch.Deleted, seen)
+		for began, added := range map[time.Time]bool{told.Add(-time.Hour): true, time.Now(): false, {}: false} {
+			js := newJobs(nil)
+			js.replace(nil, time.Now())
+			teller := newTeller(&hall{jobs: js}, &link{fakeServer: s.fakeServer}, s.cluster.Admin, slog.New(slog.DiscardHandler))
+			s.check(teller.catchUp(s.Context(), api.Accounting{Bookmark: fmt.Sprintf(bookmarkFormat, told.UnixMilli(), ""), Began: began}, 0))
+			if got := js.activeSince(told); len(got) > 0 != added {
+				t.Errorf("for roots that began at %v, the jobs are %v", began, got)
+			}
+		}
+	})
 }
 
 // The bookmark goes back, as in a restore, to a time that the second connector never saw. A notice reaches the roots before it knows.

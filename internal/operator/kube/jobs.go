@@ -65,6 +65,7 @@ type jobs struct {
 	recalled              map[types.UID]bool // the pods that were deleted before that list; see recall.go
 
 	lastListed map[types.UID]bool // all pods of the last list, whether they count or not
+	servers    map[string]bool    // the families of those that only serve their nodes
 
 	listeners map[*teller]bool
 }
@@ -157,8 +158,9 @@ func (js *jobs) replace(pods []pod, now time.Time) {
 	js.mu.Lock()
 	defer js.mu.Unlock()
 	listed := make(map[types.UID]bool, len(pods))
+	js.servers = map[string]bool{}
 	for _, p := range pods {
-		listed[p.uid] = true
+		listed[p.uid], js.servers[p.family] = true, true
 		js.update(p, sighting{now: now, undatedEnd: js.heard})
 	}
 	for uid, s := range js.byPod {

@@ -34,6 +34,7 @@ const (
 type pod struct {
 	uid types.UID
 	use
+	family string // only if it is ignored for serving its node; see familyOf
 
 	started, ended bool
 	start, end     time.Time // in whole seconds, by the kubelet's clock; zero if it gave none
@@ -67,7 +68,10 @@ type share struct{ gpus, cpus int64 }
 func readPod(p *corev1.Pod) pod {
 	read := pod{uid: p.UID, ended: p.Status.Phase == corev1.PodSucceeded || p.Status.Phase == corev1.PodFailed}
 	has := shareOf(p)
-	if named, _ := hostlist.Count(p.Spec.NodeName); named != 1 || servesNode(p) && has.gpus == 0 {
+	if servesNode(p) && has.gpus == 0 {
+		read.family = familyOf(p.Namespace, p.Name)
+	}
+	if named, _ := hostlist.Count(p.Spec.NodeName); named != 1 || read.family != "" {
 		return read
 	}
 	kind, name := workloadOf(p)

@@ -81,9 +81,7 @@ func (js *jobs) takeList(ctx context.Context, server Server, pods []pod, version
 		return
 	}
 	log.Warn(notRecalled, "from", last.at, "until", now, "cause", err)
-	if err := js.doubtUnseen(ctx, server, api.Period{From: last.at, Until: now}); err != nil {
-		log.Warn(notSought, "cause", err)
-	}
+	js.doubtUnseen(ctx, server, api.Period{From: last.at, Until: now}, log)
 }
 
 func (js *jobs) firstListed() (version string) {

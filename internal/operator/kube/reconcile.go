@@ -36,7 +36,7 @@ func (t *teller) keepRight(ctx context.Context, listed func([]api.Job)) {
 		offset := scheduler.ClockOffset(asked, theirs.Now, time.Now())
 		isBehind := t.bookmark == "" || theirs.Bookmark != t.bookmark // after a takeover, or a restore of the roots
 		if isBehind {
-			if err := t.catchUp(ctx, theirs.Bookmark, offset); err != nil {
+			if err := t.catchUp(ctx, theirs, offset); err != nil {
 				return err
 			}
 		} else {
@@ -157,7 +157,8 @@ func overlap(list, other string) bool {
 }
 
 // catchUp has every job dated from a bookmark on. With none, bills begin when this teller first asked.
-func (t *teller) catchUp(ctx context.Context, bookmark string, offset time.Duration) error {
+func (t *teller) catchUp(ctx context.Context, theirs api.Accounting, offset time.Duration) error {
+	bookmark := theirs.Bookmark
 	var ms int64
 	var version string
 	if read, _ := fmt.Sscanf(bookmark, bookmarkFormat, &ms, &version); read == 0 {
@@ -174,7 +175,10 @@ func (t *teller) catchUp(ctx context.Context, bookmark string, offset time.Durat
 			if err := t.doubtVanished(ctx, outage, offset); err != nil {
 				return err
 			}
-			t.seekUnseen(ctx, outage)
+			// After a restore, an earlier connector has seen those pods, and the roots' files have them. Roots of 0.6.0 do not say.
+			if !theirs.Began.IsZero() && theirs.Began.UnixMilli() <= ms {
+				t.doubtUnseen(ctx, t.server, outage, t.log)
+			}
 		}
 	}
 	t.recalledFrom = bookmark
@@ -185,16 +189,6 @@ func (t *teller) catchUp(ctx context.Context, bookmark string, offset time.Durat
 		mark(t.undated, id, told)
 	}
 	return nil
-}
-
-// seekUnseen does nothing after a restore of the roots. An earlier connector has then seen those pods, and the roots' files have them.
-func (t *teller) seekUnseen(ctx context.Context, outage api.Period) {
-	if t.bookmark != "" {
-		return
-	}
-	if err := t.doubtUnseen(ctx, t.server, outage); err != nil {
-		t.log.Warn(notSought, "cause", err)
-	}
 }
 
 // date sends the runs of the jobs whose notices came late, and a bookmark. offset is by how much the roots' clocks are ahead.

@@ -2,6 +2,8 @@ package kube
 
 import (
 	"context"
+	"log/slog"
+	"strings"
 	"time"
 
 	corev1 "k8s.io/api/core/v1"
@@ -25,23 +27,31 @@ const notSought = "the Events of an outage cannot be read, so a pod that both be
 type unseenPod struct {
 	use
 	started time.Time
+	family  string
 }
 
 // doubtUnseen adds the pods that started in an outage, and of which nothing else is known.
-func (js *jobs) doubtUnseen(ctx context.Context, server Server, outage api.Period) error {
+func (js *jobs) doubtUnseen(ctx context.Context, server Server, outage api.Period, log *slog.Logger) {
 	pods, err := startedBefore(ctx, server, outage.Until)
+	if err != nil {
+		log.Warn(notSought, "cause", err)
+	}
 	js.mu.Lock()
 	defer js.mu.Unlock()
 	for _, s := range js.past {
 		delete(pods, s.pod)
 	}
 	for uid, p := range pods {
-		if !js.lastListed[uid] && !js.recalled[uid] && p.started.After(outage.From) {
+		if !js.lastListed[uid] && !js.servers[p.family] && !js.recalled[uid] && p.started.After(outage.From) {
 			js.recalled[uid] = true
 			js.addUnsure(p.use, p.started, outage.Until, mayBeGone)
 		}
 	}
-	return err
+}
+
+// familyOf returns what the pods of one DaemonSet have in common, as do a static pod and its mirror.
+func familyOf(namespace, pod string) string {
+	return namespace + "/" + pod[:max(strings.LastIndex(pod, "-"), 0)]
 }
 
 // startedBefore returns the pods whose first container started before some time, as far as it could read them.
@@ -70,7 +80,7 @@ func startedBefore(ctx context.Context, server Server, until time.Time) (map[typ
 // readStart takes the pod to have had any share of its node. Its job is named after the pod, since an Event has no owner.
 func readStart(e *corev1.Event) (p unseenPod, isKubelets bool) {
 	o := e.InvolvedObject
-	p.started = scheduler.MiddleOf(e.FirstTimestamp.Time)
+	p.started, p.family = scheduler.MiddleOf(e.FirstTimestamp.Time), familyOf(e.Namespace, o.Name)
 	p.use = use{
 		job: jobID(e.Namespace, "pod", o.Name), name: scheduler.Shorten(o.Name, scheduler.MaxName), namespace: e.Namespace,
 		node: e.Source.Host, share: share{largestShare, largestShare},

@@ -8,6 +8,8 @@
 
 **Fix.** When a replay fails, the connector lists the kubelets' `Started` Events. A pod that started in the outage, and that it knows in no other way, may have had any share of its node until the outage's end. That time is a gap for it and its neighbours, and other nodes keep their exact bills.
 
-**Cost.** The connector needs `list` on Events, and reads them for up to 20 s before its first list of jobs. A DaemonSet's pod that came and went makes a gap that was not needed. So does a pod that an earlier connector saw, if the roots were then restored and a new connector cannot replay that time. A pod whose Event was dropped is still missed. No real kubelet was met: the script writes the Event as its source code does.
+An independent test of this fix, by a model, found two new bugs, which I had expected to be too rare to matter. After a restore, a new connector took every pod since the backup for unseen, and turned kept bills into gaps (`events-wipe-kept-bills-after-a-restore`). `/v1/accounting` now says when the cluster was last recovered, and no Events are read for a bookmark from before that. And a static pod or a replaced DaemonSet's made a gap for its node's tenant (`static-pods-event-unbills-its-node`). Such a pod is now known by the name of a listed one.
 
-**Test.** `TestAPodThatCameAndWentInALongOutageIsAGapForItsNeighbourAlone`, and the script `unseen-pod-is-paid-by-its-neighbour`.
+**Cost.** The connector needs `list` on Events, and reads them for up to 20 s before its first list of jobs. A pod whose Event was dropped is still missed. No real kubelet was met: the script writes the Event as its source code does.
+
+**Test.** `TestAPodThatCameAndWentInALongOutageIsAGapForItsNeighbourAlone`, `TestEventsAreNotReadForTimeThatARestoreHasLost`, and the script `unseen-pod-is-paid-by-its-neighbour`.
