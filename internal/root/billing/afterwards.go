@@ -82,6 +82,18 @@ func (b *Book) numberParts(part, saved *Record) {
 	}
 }
 
+// withdrawPart comes before a run takes the place of a kept record that ended at a date. Until then, an archive has its part after the recovery beside that record.
+func (b *Book) withdrawPart(r *Run, ended int64) {
+	part := r.Saved.PartSince(ended)
+	if part == nil || part.Lasted == 0 || !b.Format7 {
+		return
+	}
+	b.LastRecord++
+	none := Record{Label: part.Label, Nodes: part.Nodes, Ended: part.Started, Number: b.LastRecord, Corrects: part.First()}
+	none.keepFirstEnd(part)
+	r.Withdrawn, b.saved = &none, append(b.saved, none)
+}
+
 func (r *Record) next() *Record {
 	if r == nil {
 		return nil

@@ -77,7 +77,7 @@ func (b *Book) forget(r *Run) {
 	b.remove(r)
 	b.forgotten = append(b.forgotten, r)
 	b.ForgottenUntil = max(b.ForgottenUntil, r.Until)
-	b.KnownSince, b.Forgotten = max(b.KnownSince, r.Until), max(b.Forgotten, r.Saved.Number)
+	b.KnownSince, b.Forgotten = max(b.KnownSince, r.Until), max(b.Forgotten, r.Saved.Number, cmp.Or(r.Withdrawn, r.Saved).Number)
 }
 
 // isSpare reports whether a run may lose the oldest of that many stays or stakings, which lasted until some time. Dates can still change recent ones.

@@ -210,6 +210,9 @@ func (b *Book) AllSaved() (records []Record) {
 		if r.Saved != nil {
 			records = append(records, *r.Saved)
 		}
+		if r.Withdrawn != nil {
+			records = append(records, *r.Withdrawn)
+		}
 	}
 	slices.SortFunc(records, func(a, b Record) int { return cmp.Compare(a.Number, b.Number) })
 	return records

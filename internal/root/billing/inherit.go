@@ -114,7 +114,7 @@ func (b *Book) gainsByRecord(r *Run, kept *Inheritance) bool {
 	if r == nil {
 		return b.mayReopen(kept) || b.doubleOf(kept) != nil
 	}
-	return b.fillsGap(r, &kept.Record) || b.shortens(r, &kept.Record) || b.freesShare(r, &kept.Record) || b.outdates(r, kept) || b.replacesCopy(r, &kept.Record)
+	return b.fillsGap(r, &kept.Record) || b.shortens(r, &kept.Record) || b.freesShare(r, &kept.Record) || b.outdates(r, kept) || b.replacesCopy(r, &kept.Record) || b.overrules(r, &kept.Record)
 }
 
 // replacesCopy reports whether a run was made from an older copy than its kept record.
@@ -202,6 +202,7 @@ func (b *Book) inheritRecord(r *Run, i *Inheritance) {
 	case b.freesShare(r, &i.Record):
 		b.freeShare(r, &i.Record)
 	default:
+		b.withdrawPart(r, i.Ended)
 		if r.Saved = new(i.Record); b.Format7 && (i.Measured >= r.Copy.Millis || !i.EndGuessed) && i.Sums.Had <= r.nodeMillis(r.Period)+int64(i.Nodes)*DateSlack {
 			r.Copy = Slice{b.filed(i), i.measurement()}
 		}

@@ -25,8 +25,8 @@ func (r *Run) holdsFor(counted *Run) iter.Seq2[holder, Period] {
 	}
 }
 
-// isUnconfirmed reports whether a run is taken to go on only because a backup had it.
-func (b *Book) isUnconfirmed(r *Run) bool {
+// IsUnconfirmed reports whether a run is taken to go on only because a backup had it.
+func (b *Book) IsUnconfirmed(r *Run) bool {
 	return r.Ended == 0 && r.Revival != nil && (r.InDoubt() || b.InDoubt && !r.Revival.Confirmed)
 }
 
@@ -39,7 +39,7 @@ func (b *Book) doubtShares(r *Run, p Period, record *Record) {
 	var theirs Stake
 	near, _ := b.index.near(Region{r.allNodes(), Period{p.Until - 1, p.Until}})
 	for _, other := range near {
-		if other.ID != r.ID && r.mayShareWith(other) && b.isUnconfirmed(other) {
+		if other.ID != r.ID && r.mayShareWith(other) && b.IsUnconfirmed(other) {
 			gone := Region{other.lastNodes(), Period{max(other.Revival.Lost.From, other.From), Forever}}
 			_, most := other.stakeRange()
 			doubted, theirs = doubted.without(gone).with(gone), theirs.plus(most)

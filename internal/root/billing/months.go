@@ -67,17 +67,23 @@ func (b *Book) MayCut(r *Run, date int64) bool {
 	at, next := b.timeIn(r, date), b.Find(Key{r.ID, date})
 	spans := func(s Slice) bool { return s.Millis > 0 && s.From < at && s.Until > at+latestCut }
 	return (r.Ended != 0 || !r.InDoubt() || r.Revival.Vouched >= at) && b.Converted <= at && !slices.ContainsFunc(r.Slices, spans) &&
-		(next == nil || next.Length() == 0 && !next.EndGuessed)
+		(next == nil || next.Length() == 0 && (!next.EndGuessed || r.Ended != 0 && !r.EndGuessed))
 }
 
 // uncutFor returns the run from which the lost log had cut an inheritance's at a month's end, if that has yet to be cut again. The inheritance waits for that.
 func (b *Book) uncutFor(i *Inheritance) *Run {
 	for _, r := range b.byID[i.ID] {
-		if b.Format7 && r.Ended == 0 && r.Revival != nil && IsMonthsEnd(i.Started) && b.Spans(r, i.Started) {
+		if b.Format7 && r.Ended == 0 && r.Revival != nil && IsMonthsEnd(i.Started) && b.Spans(r, i.Started) && b.mayGoOnAs(r, i) {
 			return r
 		}
 	}
 	return nil
+}
+
+// mayGoOnAs reports whether nothing shows that a run had ended before an inheritance's began.
+func (b *Book) mayGoOnAs(r *Run, i *Inheritance) bool {
+	at := b.timeOf(i.Started)
+	return (i.Tag == 0 || i.Tag == r.Tag) && b.beforeNextRun(r, at) == at && (!r.Outdated.Recorded || r.Filed.Until >= at)
 }
 
 // cutEnded cuts each ended run that the entry has changed, at the months' ends that it spans.
@@ -130,6 +136,7 @@ func (r *Run) rest(at int64) *Run {
 		Stays: r.Stays, Highest: r.Highest, Undated: r.Undated, Owed: r.Owed, Slices: r.Slices, Formers: r.Formers, Stakings: r.Stakings, Blurred: r.Blurred, Unsure: r.Unsure, Folds: r.Folds,
 		Unsurveyed: r.Unsurveyed, Resized: r.Resized, Disturbed: r.Disturbed, UnknownBefore: r.UnknownBefore, HeldUntil: r.HeldUntil, Outranked: r.Outranked,
 	}
+	next.Outdated.Dated = r.Outdated.Dated
 	next.keepOnly(Period{at, Forever})
 	next.Repeat, next.MostNodes = true, cmp.Or(next.mostNodes(), r.MostNodes)
 	if r.Revival != nil && (r.EndGuessed || r.Revival.OnTrust || r.Revival.Lost.Until > at) {
@@ -171,6 +178,7 @@ func (b *Book) addPiece(next *Run) {
 		b.unlist(empty)
 		next.Serial, next.Edits, next.Saved, next.Stale = empty.Serial, empty.Edits+1, empty.Saved, 0
 		next.Disturbed = Region{next.Disturbed.Nodes.Union(empty.Disturbed.Nodes), next.Disturbed.covering(empty.Disturbed.Period)}
+		next.Kept = empty.Kept
 		*empty = *next
 		next = empty
 	} else {

@@ -12,6 +12,8 @@ type outdated struct {
 
 	Recorded bool `cbor:",omitempty"` // a file has its record with a known end, so any copy is older
 
+	Dated Period `cbor:",omitzero"` // the time for which a scheduler has dated its job since the last recovery
+
 	// These are node-milliseconds, as in the last file that was read: those that the run had to itself, shared, and left as a gap.
 	Alone, Shared, Gap int64 `cbor:",omitempty"`
 }

@@ -44,6 +44,31 @@ func (b *Book) earliestKnown() int64 {
 	return max(b.LastLost.From, b.ForgottenUntil, b.Converted)
 }
 
+// NoteDated says that a scheduler has told of all of a job's runs between two dates.
+func (b *Book) NoteDated(id string, from, until int64) {
+	p := Period{b.timeOf(max(from, 1)), b.timeOf(until)}
+	for _, r := range b.byID[id] {
+		if old := r.Outdated.Dated; p.From <= old.Until+DateSlack && old.From <= p.Until+DateSlack {
+			r.Outdated.Dated = old.covering(p)
+		} else if old.Length() == 0 || p.From < old.From {
+			r.Outdated.Dated = p
+		}
+	}
+}
+
+// overrules reports whether a scheduler's dates have given a run another end than a record that the book lacks.
+// The job's other runs have followed those dates too, so some time would otherwise be in two records, or in none.
+func (b *Book) overrules(r *Run, kept *Record) bool {
+	own, dated := r.Saved, r.Outdated.Dated
+	if own == nil || r.Stale != 0 || own.EndGuessed || own.First() <= kept.First() && (own.First() != kept.First() || own.Number >= kept.Number) {
+		return false
+	}
+	earlier := min(r.Until, r.From+kept.Lasted)
+	isDated := dated.From <= max(earlier, b.LastLost.From)+DateSlack && earlier <= dated.Until
+	overlaps := func(other *Run) bool { return other != r && other.Overlaps(r.Period) } // a file has brought it since
+	return own.Lasted != kept.Lasted && isDated && !slices.ContainsFunc(b.byID[r.ID], overlaps)
+}
+
 // doubleOf returns a run that dates have added, all as a gap, mostly where a kept record of its job already is. The book lacks that record.
 func (b *Book) doubleOf(kept *Inheritance) *Run {
 	from := b.timeOf(kept.Started)

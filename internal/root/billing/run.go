@@ -94,6 +94,8 @@ type Run struct {
 
 	Succeeds Listing `cbor:",omitzero" format:"7"` // as in its record
 
+	Withdrawn *Record `cbor:",omitempty" format:"7"` // the empty record that corrects its part after a recovery; see withdrawPart
+
 	Saved *Record `cbor:",omitempty"` // its last record
 	Stale int64   `cbor:",omitempty"` // since when it has had an end or a count that no record shows, or 0
 
@@ -147,6 +149,12 @@ func (r *Run) rankAt(priority power.Priority) rank {
 func (r rank) isAbove(other rank) bool { return slices.Compare(r[:], other[:]) > 0 }
 
 func (r *Run) lastNodes() ranges.Set { return r.Stays[len(r.Stays)-1].Nodes }
+
+// BeginsOn reports whether the run's first known nodes are those.
+func (r *Run) BeginsOn(nodes ranges.Set) bool {
+	first := slices.IndexFunc(r.Stays, func(s Stay) bool { return len(s.Nodes) > 0 })
+	return first < 0 || slices.Equal(r.Stays[first].Nodes, nodes)
+}
 
 func (r *Run) stayed(p Period) (list regions) {
 	for _, s := range r.Stays {

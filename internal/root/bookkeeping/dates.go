@@ -26,14 +26,16 @@ func (d *Dater) DateRuns(lines []Line, dates *Dates, last *LastList) {
 	resizes := d.resizesIn(lines, dates)
 	for i, line := range lines {
 		if t == nil {
-			t = d.timelineOf(line)
+			if t = d.timelineOf(line); d.followsRecovery() {
+				t.untangle()
+			}
 			d.attest(line.Name, period)
 		}
 		t.line = t.withKnownOwner(line, dates.Runs[i])
 		run, period, follow := dates.Runs[i], period, t.follow
 		if d.Format5 {
 			run, period = t.byPresentClocks(run, period)
-			resized := resizes[i] || resizes[i+1]
+			resized := resizes[i] || resizes[i+1] || d.followsRecovery() && !isFromSqueue(period) && t.isHiddenByBackup(between(run.Started, cmp.Or(run.Ended, stillRuns)))
 			if end := t.endWithin(between(run.Started, cmp.Or(run.Ended, period.Until))); end != 0 {
 				run.Ended = end // Slurm 22.05 writes a later end and other nodes into some rows when it runs their jobs again
 				resized = resizes[i] && t.shrankUnseen(lines[i-1].Nodes, line.Nodes, end)
@@ -60,8 +62,12 @@ func (d *Dater) DateRuns(lines []Line, dates *Dates, last *LastList) {
 		if d.Format5 && isFromSqueue(period) && run.Ended != 0 && line.Nodes != "" && !resizes[i] {
 			t.doubtUnseenResize(run.Ended)
 		}
-		if t.save(); d.Format7 { // also the runs whose ends were guessed until now
+		if d.followsRecovery() && run.Ended == 0 {
+			t.endIfMoved(period.Until)
+		}
+		if t.save(); d.followsRecovery() { // also the runs whose ends were guessed until now
 			d.attest(line.Name, period)
+			t.noteDated(period)
 		}
 		t = nil
 	}

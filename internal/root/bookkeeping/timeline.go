@@ -63,6 +63,7 @@ type stretch struct {
 	guessed           bool     // a recovery has lost its end, and nothing has dated that
 	late              bool     // it was added after a recovery, perhaps from as early as the book then allowed
 	kept              bool     // it has a sum from a file, which no other run can take over
+	revivedFrom       int64    // as in KnownRun
 	final, unfinished bool     // as in billing.Run
 	line              *Line    // is set if fill has added it
 }
@@ -71,7 +72,7 @@ type stretch struct {
 func (d *Dater) timelineOf(line Line) *timeline {
 	t, j := &timeline{Dater: d, line: line, known: RunsOf(d.Book, line.Name)}, d.Cluster.Job(line.Name)
 	for _, known := range t.known {
-		run := stretch{key: known.Started, undated: between(known.UndatedFrom, known.UndatedUntil), resumed: known.Resumed, guessed: known.EndGuessed, final: known.Final, late: known.Late, kept: known.Kept, unfinished: known.Unfinished}
+		run := stretch{key: known.Started, undated: between(known.UndatedFrom, known.UndatedUntil), resumed: known.Resumed, guessed: known.EndGuessed, final: known.Final, late: known.Late, kept: known.Kept, unfinished: known.Unfinished, revivedFrom: known.RevivedFrom}
 		run.Interval = between(known.Started+known.Stepped, cmp.Or(known.Ended, stillRuns))
 		t.booked = append(t.booked, run)
 		if run.isOpen() && (j == nil || j.Started != run.key) {
@@ -241,6 +242,11 @@ func (t *timeline) fill(p Interval, resumed bool) {
 		}
 	}
 	t.add(stretch{Interval: p, resumed: resumed})
+	for i, run := range t.runs {
+		if t.Format7 && p.From < run.Until && run.Until < p.Until { // the job went on as its next run
+			t.runs[i].guessed = false
+		}
+	}
 }
 
 // fillUndated says that the job ran for as long as a period, but perhaps at other times. That is node time with no energy.
@@ -303,9 +309,18 @@ func (t *timeline) join(i int) {
 	if first.Until != second.From || t.isBooked(second) && !young || revives || twoUndated || t.Format6 && billing.IsMonthsEnd(second.From) {
 		return
 	}
+	if t.Format7 && t.hasMoved(*first, second) {
+		return
+	}
 	first.Until, first.final = second.Until, second.final
 	first.undated = between(cmp.Or(first.undated.From, second.undated.From), cmp.Or(second.undated.Until, first.undated.Until))
 	t.runs = slices.Delete(t.runs, i, i+1)
+}
+
+// hasMoved reports whether two booked runs have other nodes where they meet.
+func (t *timeline) hasMoved(first, second stretch) bool {
+	before, after := t.Book.Find(billing.Key{ID: t.line.Name, Started: first.key}), t.Book.Find(billing.Key{ID: t.line.Name, Started: second.key})
+	return before != nil && after != nil && before != after && t.isBooked(second) && !after.BeginsOn(before.Placement().Nodes)
 }
 
 // save makes the running job and the book agree with the timeline.

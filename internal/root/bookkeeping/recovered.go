@@ -1,0 +1,56 @@
+package bookkeeping
+
+import (
+	"cmp"
+	"slices"
+
+	"wattlease/internal/root/billing"
+)
+
+// A recovery brings back a backup's runs as if nothing had happened since. A job may have ended, moved or run again meanwhile,
+// and the roots' files bring back those later runs too. This file lets a scheduler's dates sort them out.
+
+// followsRecovery reports whether any of that can be so.
+func (d *Dater) followsRecovery() bool { return d.Format7 && d.Book.LastLost.Until != 0 }
+
+// untangle has each run give way to any that began later.
+func (t *timeline) untangle() {
+	tangled := t.runs
+	t.runs = nil
+	for _, run := range tangled {
+		t.cut(run.Interval)
+		t.runs = append(t.runs, run)
+	}
+	slices.SortStableFunc(t.runs, func(a, b stretch) int { return cmp.Compare(a.From, b.From) })
+}
+
+// isHiddenByBackup reports whether a run that was brought back reaches into a later one, which may have had other nodes.
+func (t *timeline) isHiddenByBackup(later Interval) bool {
+	return slices.ContainsFunc(t.booked, func(run stretch) bool {
+		return run.revivedFrom != 0 && run.revivedFrom+dateSlack < later.From && run.within(later).length() > 0
+	})
+}
+
+// endIfMoved takes a date since the recovery, at which the job had the nodes of t.line. If only a backup says that it still has others, that run is over.
+func (t *timeline) endIfMoved(date int64) {
+	j := t.Cluster.Job(t.line.Name)
+	if j == nil || t.line.Nodes == "" || date < t.Book.DateOf(t.Book.LastLost.Until) {
+		return
+	}
+	if run := t.Book.Find(j.Key); run != nil && t.Book.IsUnconfirmed(run) && len(run.Placement().Nodes.Without(t.numbersOf(t.line.Nodes))) > 0 {
+		t.cut(between(date, stillRuns))
+	}
+}
+
+// noteDated lets the job's runs overrule the records that files have kept of them.
+func (t *timeline) noteDated(period Interval) {
+	book, id := t.Book, t.line.Name
+	t.correct(func() { book.NoteDated(id, period.From, period.Until) })
+}
+
+func revivedFrom(book *billing.Book, r *billing.Run) int64 {
+	if r.Revival == nil || r.CopiedAt != 0 {
+		return 0
+	}
+	return book.DateOf(cmp.Or(r.Began, r.From))
+}
