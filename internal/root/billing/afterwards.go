@@ -84,8 +84,11 @@ func (b *Book) numberParts(part, saved *Record) {
 
 // withdrawPart comes before a run takes the place of a kept record that ended at a date. Until then, an archive has its part after the recovery beside that record.
 func (b *Book) withdrawPart(r *Run, ended int64) {
+	if r.Saved == nil || !b.Format7 {
+		return
+	}
 	part := r.Saved.PartSince(ended)
-	if part == nil || part.Lasted == 0 || !b.Format7 {
+	if part == nil || part.Lasted == 0 {
 		return
 	}
 	b.LastRecord++

@@ -212,6 +212,8 @@ type Placement struct {
 	Nodes    ranges.Set    // not empty
 	Hostlist func() string // names them
 	Stakes   []Stake
+
+	Unannounced bool // a list has begun it, at the list's own date
 }
 
 // Placement returns the run's last. It must have a stay.
@@ -226,7 +228,7 @@ func (b *Book) Place(p Placement, date int64) *Run {
 		b.LastRun, at = b.LastRun+1, b.timeOf(p.Started)
 		r = &Run{Label: Label{Key: p.Key}, Serial: b.LastRun, Tag: p.Tag, Resumed: p.Repeat, Order: p.Order, Period: Period{at, Forever}}
 		r.Repeat = slices.ContainsFunc(b.byID[p.ID], func(other *Run) bool { return other.Owner.MayBe(p.Owner) })
-		if at < b.KnownSince {
+		if r.LateStart = b.Format7 && (p.Unannounced || at == b.KnownSince); at < b.KnownSince {
 			r.UnknownBefore = b.unknownBefore(p, at)
 		}
 		if b.insert(r); b.Format7 {
@@ -263,7 +265,7 @@ func (b *Book) Place(p Placement, date int64) *Run {
 // relabel comes before a run gets a placement's nodes.
 func (b *Book) relabel(r *Run, p Placement) {
 	ranked := b.Format5 && r.Stays != nil // by markRepeatsOf, which knows better than the job
-	p.Members, p.Repeat = r.Members, p.Repeat && !ranked || r.Repeat
+	p.Members, p.Repeat, p.LateStart = r.Members, p.Repeat && !ranked || r.Repeat, r.LateStart
 	if r.Stays != nil { // or it may be cut from another run, whose nodes it has had
 		p.Visited = r.Visited
 	}
@@ -382,7 +384,7 @@ func (b *Book) moveEnd(r *Run, at, date int64, guessed bool) {
 		r.HeldUntil = b.Now
 	}
 	if b.Format5 && !guessed && (at < r.CopiedAt || at == r.CopiedAt && b.Format6) { // or it would no longer name any node
-		r.unfold()
+		b.unfold(r)
 	}
 	if b.Format5 && guessed {
 		r.setAside(at)

@@ -109,7 +109,9 @@ func TestAnOldJobsShareIsCorrectedForTenMinutes(t *testing.T) {
 	w := newWorld(t)
 	a, b := w.startSharing("a", Stake{GPUs: 1}), w.startSharing("b", Stake{GPUs: 1})
 	w.pass(1_200_000)
-	w.entry(func() { w.book.DateStakes(w.book.Find(a), []Stake{{GPUs: 3}}, w.date()-560_000, w.date()) })
+	w.entry(func() {
+		w.book.DateStakes(w.book.Find(a), []Stake{{GPUs: 3}}, w.date()-560_000, w.date(), Reach{DateSlack, DateSlack})
+	})
 	w.endAll(a, b)
 	w.wantBill(b, 640*750+560*375, 1_200_000, 0)
 }

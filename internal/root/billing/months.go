@@ -112,7 +112,7 @@ func (b *Book) GoOn(r *Run, date int64) {
 	at := b.timeIn(r, date)
 	b.unlist(r)
 	if at < r.CopiedAt { // the copy shows that it ran past the cut
-		r.unfold()
+		b.unfold(r)
 	}
 	r.splitSliceAt(at)
 	next := r.rest(at)
@@ -138,7 +138,7 @@ func (r *Run) rest(at int64) *Run {
 	}
 	next.Outdated.Dated = r.Outdated.Dated
 	next.keepOnly(Period{at, Forever})
-	next.Repeat, next.MostNodes = true, cmp.Or(next.mostNodes(), r.MostNodes)
+	next.Repeat, next.LateStart, next.MostNodes = true, false, cmp.Or(next.mostNodes(), r.MostNodes)
 	if r.Revival != nil && (r.EndGuessed || r.Revival.OnTrust || r.Revival.Lost.Until > at) {
 		next.Revival = new(*r.Revival)
 		next.Revival.Earlier = 0

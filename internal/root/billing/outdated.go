@@ -1,6 +1,10 @@
 package billing
 
-import "slices"
+import (
+	"slices"
+
+	"wattlease/internal/base/ranges"
+)
 
 // A sum that a file has kept was counted beside the neighbours that the lost log knew of. Dates may show that one of those
 // had ended, that there was another, or that the two had shares. Nobody can divide the sum, so it gets a gap for that time, and the nodes are asked again.
@@ -12,7 +16,12 @@ type outdated struct {
 
 	Recorded bool `cbor:",omitempty"` // a file has its record with a known end, so any copy is older
 
+	On     ranges.Set `cbor:",omitempty"` // the nodes that the last file named, if it had all of them throughout
+	Within ranges.Set `cbor:",omitempty"` // or else, if that was a record, all that it ever had
+
 	Dated Period `cbor:",omitzero"` // the time for which a scheduler has dated its job since the last recovery
+
+	Restaked Period `cbor:",omitzero"` // the time for which those dates have changed a share that it had
 
 	// These are node-milliseconds, as in the last file that was read: those that the run had to itself, shared, and left as a gap.
 	Alone, Shared, Gap int64 `cbor:",omitempty"`
@@ -49,6 +58,11 @@ func (b *Book) takeFiled(i *Inheritance) {
 			b.PaidElsewhere = regions{b.PaidElsewhere.hull()}
 		}
 	}
+	if r.Outdated.On, r.Outdated.Within = nil, nil; i.Visited == "" && i.Sums.Had == int64(i.On.Size())*i.Lasted {
+		r.Outdated.On = i.On
+	} else if i.Number != 0 {
+		r.Outdated.Within = i.On
+	}
 	r.Filed, r.Outdated.Alone, r.Outdated.Shared, r.Outdated.Gap = b.filed(i), i.Measured-i.Shared, i.Shared, i.Sums.Had-i.Measured
 }
 
@@ -64,13 +78,16 @@ func (b *Book) reviewKeptSums() {
 	for _, r := range runs {
 		b.outdate(r, b.goneEarlier(r), func(o *outdated) *regions { return &o.Short })
 		b.outdate(r, b.unheardOf(r), func(o *outdated) *regions { return &o.Over })
+		b.outdateMoved(r)
+		b.outdateRestaked(r)
 		b.outdateUndivided(r)
+		b.outdateDivided(r)
 		b.doubtCut(r)
 	}
 	for _, r := range runs {
-		if _, known := r.copied(); known && r.CopiedAt != 0 && !r.EndGuessed && !r.Revival.Doubted && r.doubts(r.Copy) { // and its scheduler has dated it
+		if _, known := r.copied(); known && r.CopiedAt != 0 && !r.EndGuessed && !r.Revival.Doubted && (r.doubts(r.Copy) || b.mayFillGap(r)) { // and its scheduler has dated it
 			b.unlist(r)
-			r.unfold()
+			b.unfold(r)
 			r.Closed = b.Now
 			b.list(r)
 			b.note(r)
@@ -85,16 +102,50 @@ func (r *Run) doubts(kept Slice) bool {
 	return kept.Doubted > 0 || r.Outdated.Short.nodeMillis(kept.Period)+r.Outdated.Over.nodeMillis(kept.Period) > 0
 }
 
-// goneEarlier returns where the lost log had a run with a share after its true end.
-func (b *Book) goneEarlier(r *Run) regions {
-	if !r.isFiled() || r.Ended == 0 || r.EndGuessed || len(r.Stakings) == 0 {
-		return nil
+// mayFillGap reports whether a kept sum has a gap that may have been only for want of dates, and the book has every run that can have paid for it.
+func (b *Book) mayFillGap(r *Run) bool {
+	return r.Outdated.Gap > int64(r.MostNodes)*DateSlack && b.knowsAllBeside(r)
+}
+
+// knowsAllBeside reports whether a scheduler has dated a run from its start, and the book lacks no other of that time.
+func (b *Book) knowsAllBeside(r *Run) bool {
+	dated := r.Outdated.Dated
+	return dated.Length() > 0 && dated.From <= max(r.From, b.LastLost.From)+DateSlack && b.KnownSince <= r.From && !b.AwaitsFiles
+}
+
+// filedPlace returns where the lost log took a run to be.
+func (b *Book) filedPlace(r *Run) Region {
+	place := Region{r.Outdated.On, r.Filed.common(Period{0, b.LastLost.Until})}
+	if len(place.Nodes) == 0 {
+		place.Nodes = r.allNodes()
 	}
-	gone := regions(nil).with(Region{r.lastNodes(), Period{r.Until, min(r.Filed.Until, b.LastLost.Until)}})
+	if len(r.Outdated.Within) > 0 {
+		place.Nodes = r.Outdated.Within
+	}
+	return place
+}
+
+// vacated returns where the lost log had a run, and the book has none of its job.
+func (b *Book) vacated(r *Run) regions {
+	filed := b.filedPlace(r)
+	if len(r.Outdated.On) == 0 { // nobody knows when it had which
+		filed.Nodes, filed.From = r.lastNodes(), r.Until
+	}
+	gone := regions(nil).with(filed)
 	for _, other := range b.byID[r.ID] {
-		gone = gone.without(Region{r.lastNodes(), other.Period})
+		for _, place := range append(other.stayed(other.Period), b.unseenTime(other)...) {
+			gone = gone.without(place)
+		}
 	}
 	return gone
+}
+
+// goneEarlier returns where the lost log had a run with a share after its true end, or after it had moved.
+func (b *Book) goneEarlier(r *Run) regions {
+	if !r.isFiled() || len(r.Stakings) == 0 || (r.Ended == 0 || r.EndGuessed) && r.Resized < b.LastLost.Until {
+		return nil
+	}
+	return b.vacated(r)
 }
 
 // IsAddedToLostTime reports whether a run began before the last recovery, and has only been told of since.
@@ -102,15 +153,15 @@ func (b *Book) IsAddedToLostTime(r *Run) bool {
 	return r.Revival == nil && r.From <= b.LastLost.Until && r.Serial > b.LastKeptRun
 }
 
-// unheardOf returns where dates have added a run, or lengthened one, in time in which the lost log had none of its job.
+// unheardOf returns where dates have added a run, lengthened one or moved it, and the lost log had none of its job.
 func (b *Book) unheardOf(r *Run) regions {
-	if !b.IsAddedToLostTime(r) && (!r.isFiled() || r.CopiedAt == 0 || r.Revival.Doubted) {
+	if !b.IsAddedToLostTime(r) && (!r.isFiled() || (r.CopiedAt == 0 || r.Revival.Doubted) && r.Resized < b.LastLost.Until) {
 		return nil
 	}
 	unheard := r.stayed(Period{r.UnknownBefore, b.LastLost.Until})
 	for _, other := range b.byID[r.ID] {
 		if other.isFiled() {
-			unheard = unheard.without(Region{r.allNodes(), other.Filed})
+			unheard = unheard.without(b.filedPlace(other))
 		} else if other.Revival != nil {
 			unheard = unheard.without(Region{r.allNodes(), Period{other.From, Forever}})
 		}
@@ -130,28 +181,95 @@ func (b *Book) outdate(r *Run, changed regions, listOf func(*outdated) *regions)
 	}
 }
 
+// outdateMoved is for a run that had paid for nodes which dates have since taken from it.
+func (b *Book) outdateMoved(r *Run) {
+	if r.Resized < b.LastLost.Until {
+		return
+	}
+	for _, had := range r.stayed(r.Filed) {
+		wrong := r.Outdated.On.Without(had.Nodes)
+		if len(r.Outdated.Within) > 0 { // it paid for some others in the place of these
+			wrong = had.Nodes.Without(r.Outdated.Within)
+		}
+		b.mark(r, &r.Outdated.Over, Region{wrong, had.Period})
+	}
+}
+
+// outdateRestaked is for a run whose share dates have changed. It and its neighbours may owe more, or less.
+func (b *Book) outdateRestaked(r *Run) {
+	for _, changed := range b.datedPlaces(r).during(r.Outdated.Restaked) {
+		near, _ := b.index.near(changed)
+		for _, other := range near {
+			for _, both := range b.datedPlaces(other) {
+				if both = both.common(changed); other.ID != r.ID && r.mayShareWith(other) {
+					b.mark(r, &r.Outdated.Over, both)
+					b.mark(other, &other.Outdated.Over, both)
+				}
+			}
+		}
+	}
+}
+
+// outdateDivided is for a run that had shared its nodes for longer than any neighbours can have been there.
+func (b *Book) outdateDivided(r *Run) {
+	if r.Outdated.Shared == 0 || !b.knowsAllBeside(r) {
+		return
+	}
+	var shared regions
+	filed := Region{r.allNodes(), r.Filed.common(Period{0, b.LastLost.Until})}
+	near, known := b.index.near(filed)
+	for _, other := range append(near, b.index.revivedOn(filed.Nodes, func(other *Run) bool { return other.unseenUntil() > r.From })...) {
+		for _, place := range append(other.stayed(filed.Period), b.unseenTime(other)...) {
+			if place = place.common(filed); other.ID != r.ID {
+				shared = shared.without(place).with(place)
+			}
+		}
+	}
+	if known && r.Outdated.Shared > shared.nodeMillis(filed.Period)+r.tolerance(filed.Period) {
+		b.mark(r, &r.Outdated.Short, filed)
+	}
+}
+
+// tolerance returns by how many node-milliseconds two counts of a period may differ for no reason.
+func (r *Run) tolerance(p Period) int64 {
+	return r.nodeMillis(p)/slackPart + int64(r.MostNodes)*leastSlack
+}
+
 // outdateUndivided is for a run that had paid for whole nodes. The shares may have come later, or a crash may have lost the correction for a neighbour.
 func (b *Book) outdateUndivided(r *Run) {
 	if r.Outdated.Alone == 0 {
 		return
 	}
 	own, _ := r.stakeRange()
+	var due regions // where it should have yielded
+	var others []*Run
+	yielded, anyAbove := r.Outdated.Shared, false
 	for _, place := range b.datedPlaces(r).during(r.Filed.common(Period{0, b.LastLost.Until})) {
 		near, _ := b.index.near(place)
 		for _, other := range near {
 			_, theirs := other.stakeRange()
 			above, divides := other.everOutranks(r), r.mayShareWith(other) && own.fractionOf(own.plus(theirs)) < 1
-			yielded, slack := r.Outdated.Shared, min(DateSlack, r.Length()/2, other.Length()/2) // jobs that follow each other may seem to overlap
-			if above {
-				yielded += r.Outdated.Gap
+			var slack int64
+			if !divides { // jobs that follow each other may seem to overlap
+				slack = min(DateSlack, r.Length()/2, other.Length()/2)
 			}
 			for _, both := range b.datedPlaces(other) {
-				both = both.common(place)
-				if other.ID != r.ID && (divides || above) && int64(both.Nodes.Size())*(both.Length()-slack) > yielded {
-					b.mark(r, &r.Outdated.Over, both)
-					b.mark(other, &other.Outdated.Short, both)
+				if both = both.common(place); other.ID != r.ID && (divides || above) && len(both.Nodes) > 0 && both.Length() > slack {
+					due, others, anyAbove = due.without(both).with(both), append(others, other), anyAbove || above && !r.mayShareWith(other)
 				}
 			}
+		}
+	}
+	if anyAbove {
+		yielded += r.Outdated.Gap
+	}
+	if due.nodeMillis(r.Period) <= yielded+r.tolerance(due.hull().Period) {
+		return
+	}
+	for _, both := range due {
+		b.mark(r, &r.Outdated.Over, both)
+		for _, other := range others {
+			b.mark(other, &other.Outdated.Short, both)
 		}
 	}
 }
@@ -184,7 +302,7 @@ func (b *Book) doubtCut(r *Run) {
 
 // mark adds a region to one of a run's lists, as far as any file had that.
 func (b *Book) mark(r *Run, list *regions, region Region) {
-	if region = region.common(Region{r.allNodes(), r.Filed}); region.empty() || list.covers(region) {
+	if region = region.common(Region{r.allNodes().Union(r.Outdated.On), r.Filed}); region.empty() || list.covers(region) {
 		return
 	}
 	if *list = list.without(region).with(region); len(*list) > maxTaken {

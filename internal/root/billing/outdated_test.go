@@ -25,7 +25,7 @@ func (w *world) dateAll(stakes map[Key]Stake) {
 	w.entry(func() {
 		for key, stake := range stakes {
 			w.book.Attest(key.ID, noon, w.date())
-			w.book.DateStakes(w.book.Find(key), []Stake{stake}, noon, w.date())
+			w.book.DateStakes(w.book.Find(key), []Stake{stake}, noon, w.date(), Reach{DateSlack, DateSlack})
 		}
 		w.book.Review()
 	})

@@ -33,7 +33,7 @@ func (w *world) meddle(rng *rand.Rand) {
 		case what == 17:
 			w.book.DateUnsure(r, p.Nodes, r.From, r.From+1000)
 		case what == 18:
-			w.book.DateStakes(r, p.Stakes, r.From+rng.Int64N(2)*2000, w.date())
+			w.book.DateStakes(r, p.Stakes, r.From+rng.Int64N(2)*2000, w.date(), Reach{DateSlack, DateSlack})
 		case r.Ended == 0:
 			p.Key = r.Key
 			w.book.Place(p, w.date())

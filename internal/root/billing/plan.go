@@ -247,6 +247,9 @@ func (c *Collector) lentIn(r *Run, own Stay, p Period, near neighbourhood) []Reg
 		}
 	}
 	for _, other := range near.others {
+		if other.ID == r.ID && other.From > r.From { // a recovery has brought this run back, and a file the job's next
+			lent = append(lent, other.stayed(p)...)
+		}
 		if _, alsoEven := other.evenStake(); even && alsoEven {
 			continue
 		}

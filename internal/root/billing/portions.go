@@ -129,7 +129,9 @@ func (c *Collector) portionsOf(r *Run, region Region) []portion {
 	}
 	for _, other := range near.others {
 		for _, s := range other.places() {
-			note(other, s.common(region))
+			if other.ID != r.ID { // see lentIn
+				note(other, s.common(region))
+			}
 		}
 	}
 	for _, other := range c.revivedIn(region) {

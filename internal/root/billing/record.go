@@ -30,6 +30,9 @@ type Label struct {
 	Range    power.JobRange `cbor:"25,keyasint,omitzero"`  // the last that it had
 
 	Visited string `cbor:"36,keyasint,omitempty" format:"7"` // as Members, of all the nodes that it has had; empty if those are no others
+
+	// LateStart says that no notice and no date gave Started. The job may have begun earlier.
+	LateStart bool `cbor:"39,keyasint,omitempty" format:"7"`
 }
 
 // Record is what one run of a job got. Once it is saved it never changes: later knowledge makes another, which names it.

@@ -10,15 +10,36 @@ import (
 
 // copied returns the nodes and the time that the copy of a revived run stands for, unless the run has had other nodes.
 func (r *Run) copied() (_ Region, known bool) {
-	return Region{r.lastNodes(), r.Stays[0].Period}, len(r.Stays) == 2 && r.Stays[0].Folded == int64(r.lastNodes().Size())*r.Stays[0].Length()
+	if len(r.Stays) < 2 || len(r.Stays[0].Nodes) > 0 && len(r.Stays) > 2 {
+		return Region{r.lastNodes(), r.Stays[0].Period}, false
+	}
+	copied := Region{r.Stays[1].Nodes, r.Stays[0].Period}
+	return copied, r.Stays[0].Folded == int64(copied.Nodes.Size())*copied.Length()
 }
 
 // unfold comes before a run that only a file had is ended within its copy. Nobody can divide that sum, so the nodes are asked for the time instead.
-func (r *Run) unfold() {
+func (b *Book) unfold(r *Run) {
+	if _, known := r.copied(); known && (b.Format7 || len(r.Stays) == 2) {
+		r.openCopy()
+	}
+}
+
+// Unfold comes before dates say which nodes a run had throughout a period. A file has only all that it ever had, so those are then no better known.
+func (b *Book) Unfold(r *Run, from, until int64) {
 	copied, known := r.copied()
-	if !known {
+	if !b.Format7 || known || r.CopiedAt == 0 || len(r.Stays) < 2 || len(r.Stays[0].Nodes) > 0 || b.timeOf(from) > copied.From+DateSlack || b.timeOf(until) < r.Until-DateSlack {
 		return
 	}
+	b.unlist(r)
+	r.openCopy()
+	r.Closed = b.Now
+	b.list(r)
+	b.note(r)
+}
+
+// openCopy makes the time of a copy owed, on all the nodes that its file named.
+func (r *Run) openCopy() {
+	copied, _ := r.copied()
 	r.Stays = r.Stays[1:]
 	r.Stays[0].From, r.Revival.Lost.From = r.From, r.From
 	r.Owed, r.Inherited = r.Owed.with(copied), Measurement{}
@@ -66,7 +87,9 @@ func (b *Book) overrules(r *Run, kept *Record) bool {
 	earlier := min(r.Until, r.From+kept.Lasted)
 	isDated := dated.From <= max(earlier, b.LastLost.From)+DateSlack && earlier <= dated.Until
 	overlaps := func(other *Run) bool { return other != r && other.Overlaps(r.Period) } // a file has brought it since
-	return own.Lasted != kept.Lasted && isDated && !slices.ContainsFunc(b.byID[r.ID], overlaps)
+	slack := int64(kept.Nodes) * DateSlack
+	differs := own.Lasted != kept.Lasted || own.Measured > kept.Measured+slack || r.Resized > b.LastLost.Until && (own.Sums.Had != kept.Sums.Had || own.AllNodes() != kept.AllNodes())
+	return differs && isDated && !slices.ContainsFunc(b.byID[r.ID], overlaps)
 }
 
 // doubleOf returns a run that dates have added, all as a gap, mostly where a kept record of its job already is. The book lacks that record.

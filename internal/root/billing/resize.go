@@ -16,9 +16,13 @@ func (b *Book) StaysBetween(r *Run, from, until int64) []Stay {
 func (b *Book) Resize(runs []*Run, from, until int64, nodes ranges.Set, hostlist string) {
 	region := Region{nodes, Period{b.timeOf(from), b.timeOf(until)}}
 	for _, r := range runs {
-		if !region.empty() && region.Overlaps(Period{r.From, r.CopiedAt}) && !slices.Equal(nodes, r.lastNodes()) {
+		copied, _ := r.copied()
+		if !b.Format7 {
+			copied.Nodes = r.lastNodes()
+		}
+		if !region.empty() && region.Overlaps(Period{r.From, r.CopiedAt}) && !slices.Equal(nodes, copied.Nodes) {
 			b.unlist(r)
-			r.unfold()
+			b.unfold(r)
 			r.Closed = b.Now
 			b.list(r)
 		}

@@ -67,6 +67,9 @@ func (b *Book) shareOut(kept *keptSum, runs []*Run) {
 			continue
 		}
 		s := share{Sum: Slice{r.common(kept.Sum.Period), sure.AtMost(int64(float64(had) * (float64(sure.Millis) / float64(left))))}, Doubt: int64(doubt * float64(had))}
+		if b.Format7 && kept.Sum.Shared > 0 && had < left { // its fraction of the nodes may have differed between the runs
+			s.Sum.Measurement = kept.Sum.surelyWithin(had-kept.Lacks, float64(kept.Sum.Millis)/float64(kept.Sum.Length()))
+		}
 		if kept.Sum.Shared == 0 && kept.Sum.Millis >= int64(kept.On.Size())*(kept.Sum.Length()-DateSlack) { // or it did not always have them all
 			s.Alone = kept.On
 		}

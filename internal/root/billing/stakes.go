@@ -46,17 +46,24 @@ func (b *Book) restake(r *Run, stakes []Stake, at int64) {
 	}
 }
 
+// Reach says by how many milliseconds two dates may fall short of a run's start and end, and still stand for those.
+type Reach struct{ Before, After int64 }
+
 // DateStakes says what a run held between two dates.
-func (b *Book) DateStakes(r *Run, stakes []Stake, from, until int64) {
+func (b *Book) DateStakes(r *Run, stakes []Stake, from, until int64, reach Reach) {
 	p := Period{b.timeOf(from), b.timeOf(until)}
 	if !p.Overlaps(r.Period) {
 		return
 	}
-	if p.From <= r.From+DateSlack && r.From-DateSlack <= p.From {
+	if p.From <= r.From+reach.Before && r.From-DateSlack <= p.From {
 		p.From = 0
 	}
-	if p.Until >= r.Until-DateSlack {
+	if p.Until >= r.Until-reach.After {
 		p.Until = Forever
+	}
+	if b.Format7 && b.Inheriting() && len(r.Stakings) > 0 && len(stakes) > 0 {
+		_, changed := withStakes(r.Stakings, stakes, p)
+		r.Outdated.Restaked = r.Outdated.Restaked.covering(changed.common(r.Period))
 	}
 	b.setStakes(r, stakes, p)
 }
@@ -179,8 +186,8 @@ func unlessShared(region Region, runs ...*Run) regions {
 
 // unseenTime returns where a revived run has no stay, and ran or may have run. It keeps its stakes there, or its neighbours would pay for its share.
 func (b *Book) unseenTime(r *Run) (unseen []Region) {
-	if first := r.Stays[0]; r.CopiedAt != 0 && len(first.Nodes) == 0 {
-		unseen = append(unseen, Region{r.lastNodes(), first.Period})
+	if copied, _ := r.copied(); r.CopiedAt != 0 && len(r.Stays[0].Nodes) == 0 {
+		unseen = append(unseen, copied)
 	}
 	if r.EndGuessed {
 		until := cmp.Or(r.Revival.Cleared, r.Revival.Lost.Until)

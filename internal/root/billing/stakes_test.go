@@ -68,7 +68,9 @@ func TestStakesThatComeLateCountFromTheStart(t *testing.T) {
 	w.share(a, ranges.Of(1), Stake{GPUs: 2})
 	w.pass(2000)
 	w.endAll(a, b)
-	w.entry(func() { w.book.DateStakes(w.book.Find(b), []Stake{{GPUs: 1}}, b.Started+400, b.Started+31_700) })
+	w.entry(func() {
+		w.book.DateStakes(w.book.Find(b), []Stake{{GPUs: 1}}, b.Started+400, b.Started+31_700, Reach{DateSlack, DateSlack})
+	})
 	w.pass(5000)
 	w.wantBill(a, 32_000, 32_000, 0)
 	w.wantBill(b, 16_000, 32_000, 0)

@@ -27,7 +27,7 @@ func (d *Dater) DateRuns(lines []Line, dates *Dates, last *LastList) {
 	for i, line := range lines {
 		if t == nil {
 			if t = d.timelineOf(line); d.followsRecovery() {
-				t.untangle()
+				t.untangle(period)
 			}
 			d.attest(line.Name, period)
 		}
@@ -35,7 +35,7 @@ func (d *Dater) DateRuns(lines []Line, dates *Dates, last *LastList) {
 		run, period, follow := dates.Runs[i], period, t.follow
 		if d.Format5 {
 			run, period = t.byPresentClocks(run, period)
-			resized := resizes[i] || resizes[i+1] || d.followsRecovery() && !isFromSqueue(period) && t.isHiddenByBackup(between(run.Started, cmp.Or(run.Ended, stillRuns)))
+			resized := resizes[i] || resizes[i+1] || t.mayHaveOtherNodes(run, period)
 			if end := t.endWithin(between(run.Started, cmp.Or(run.Ended, period.Until))); end != 0 {
 				run.Ended = end // Slurm 22.05 writes a later end and other nodes into some rows when it runs their jobs again
 				resized = resizes[i] && t.shrankUnseen(lines[i-1].Nodes, line.Nodes, end)
@@ -62,8 +62,9 @@ func (d *Dater) DateRuns(lines []Line, dates *Dates, last *LastList) {
 		if d.Format5 && isFromSqueue(period) && run.Ended != 0 && line.Nodes != "" && !resizes[i] {
 			t.doubtUnseenResize(run.Ended)
 		}
-		if d.followsRecovery() && run.Ended == 0 {
-			t.endIfMoved(period.Until)
+		if d.followsRecovery() {
+			t.endIfMoved(run, period.Until)
+			t.dropEmptyGuesses(period)
 		}
 		if t.save(); d.followsRecovery() { // also the runs whose ends were guessed until now
 			d.attest(line.Name, period)
@@ -71,7 +72,7 @@ func (d *Dater) DateRuns(lines []Line, dates *Dates, last *LastList) {
 		}
 		t = nil
 	}
-	d.dateShares(lines, dates, period)
+	d.dateShares(lines, dates, period, resizes)
 	if d.dateUnsure(lines, dates, period); d.Book.LastLost.Until != 0 {
 		d.correct(d.Book.Review)
 	}

@@ -102,6 +102,7 @@ func (f *Facts) advance(book *billing.Book) {
 // FollowJobs begins, changes and ends runs.
 func FollowJobs(book *billing.Book, f *Facts) {
 	for i := range f.Jobs {
+		f.Jobs[i].Unannounced = f.Listed != nil && f.Jobs[i].Started == f.At
 		f.Jobs[i].Follow(book, f.At)
 	}
 	for _, correct := range f.Corrections {

@@ -13,15 +13,32 @@ import (
 // followsRecovery reports whether any of that can be so.
 func (d *Dater) followsRecovery() bool { return d.Format7 && d.Book.LastLost.Until != 0 }
 
-// untangle has each run give way to any that began later.
-func (t *timeline) untangle() {
+// untangle has each run give way to any that began later, as far as dates for a period can say what became of the rest.
+// If nobody knows the end of the later one, that is the run which went on.
+func (t *timeline) untangle(period Interval) {
 	tangled := t.runs
 	t.runs = nil
 	for _, run := range tangled {
-		t.cut(run.Interval)
+		if run.Until >= period.From {
+			for _, earlier := range t.runs {
+				if run.guessed && earlier.From < run.Until && run.Until < earlier.Until {
+					run.Until, run.guessed, run.final = earlier.Until, earlier.guessed, earlier.final
+				}
+			}
+			t.cut(run.Interval)
+		}
 		t.runs = append(t.runs, run)
 	}
 	slices.SortStableFunc(t.runs, func(a, b stretch) int { return cmp.Compare(a.From, b.From) })
+}
+
+// dropEmptyGuesses comes after the dates for a period. A run that has no time, and that those have given none, has then had none.
+func (t *timeline) dropEmptyGuesses(period Interval) {
+	for _, old := range t.booked {
+		if old.guessed && old.length() == 0 && period.From <= old.From && startingAt(t.runs, old.From) < 0 && t.runsAt(old.From) {
+			t.redateEnd(t.line.Name, old.key, old.From)
+		}
+	}
 }
 
 // isHiddenByBackup reports whether a run that was brought back reaches into a later one, which may have had other nodes.
@@ -32,9 +49,9 @@ func (t *timeline) isHiddenByBackup(later Interval) bool {
 }
 
 // endIfMoved takes a date since the recovery, at which the job had the nodes of t.line. If only a backup says that it still has others, that run is over.
-func (t *timeline) endIfMoved(date int64) {
+func (t *timeline) endIfMoved(dated DatedRun, date int64) {
 	j := t.Cluster.Job(t.line.Name)
-	if j == nil || t.line.Nodes == "" || date < t.Book.DateOf(t.Book.LastLost.Until) {
+	if j == nil || dated.Ended != 0 || t.line.Nodes == "" || date < t.Book.DateOf(t.Book.LastLost.Until) {
 		return
 	}
 	if run := t.Book.Find(j.Key); run != nil && t.Book.IsUnconfirmed(run) && len(run.Placement().Nodes.Without(t.numbersOf(t.line.Nodes))) > 0 {

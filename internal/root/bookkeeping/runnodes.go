@@ -134,6 +134,47 @@ func (t *timeline) saveAllocations() {
 	})
 }
 
+// makeRoomForAllocations comes before the timeline's other corrections.
+func (t *timeline) makeRoomForAllocations() {
+	for _, p := range joined(t.allocations) {
+		t.correct(func() {
+			for _, run := range t.Book.RunsOf(t.line.Name) {
+				t.Book.Unfold(run, p.From, p.Until)
+			}
+		})
+	}
+}
+
+// joined returns the times in which allocations follow each other.
+func joined(allocations []allocation) (all []Interval) {
+	for _, a := range allocations {
+		if last := len(all) - 1; last >= 0 && a.From <= all[last].Until+dateSlack {
+			all[last].Until = a.Until
+		} else {
+			all = append(all, a.Interval)
+		}
+	}
+	return all
+}
+
+// wasResizedAt reports whether earlier dates have given a run the nodes of t.line from a date on. They could say so only up to their own end.
+func (t *timeline) wasResizedAt(date int64) bool {
+	return slices.ContainsFunc(t.Book.RunsOf(t.line.Name), func(run *billing.Run) bool {
+		return run.Resized != 0 && slices.ContainsFunc(run.Stays[1:], func(s billing.Stay) bool {
+			since := t.Book.DateOf(s.From)
+			return max(since-date, date-since) <= dateSlack && slices.Equal(s.Nodes, t.numbersOf(t.line.Nodes))
+		})
+	})
+}
+
+// mayHaveOtherNodes reports whether the book's nodes for one of a scheduler's runs are worth less than its word, though that shows no resize.
+func (t *timeline) mayHaveOtherNodes(run DatedRun, period Interval) bool {
+	if !t.Format7 || isFromSqueue(period) {
+		return false
+	}
+	return run.Started < period.From && t.wasResizedAt(run.Started) || t.isHiddenByBackup(between(run.Started, cmp.Or(run.Ended, stillRuns)))
+}
+
 // followElsewhere is follow for a run that has no registered node, as when a job has shrunk out of this hall. One on nodes that have since been removed stands as it is.
 func (t *timeline) followElsewhere(run DatedRun, period Interval, restart int64, resized bool) {
 	names, _ := hostlist.Expand(t.line.Nodes) // a list that cannot be read names no node

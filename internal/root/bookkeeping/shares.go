@@ -29,14 +29,20 @@ func StakesOf(shares []Share, numbersOf func(list string) ranges.Set) (stakes []
 }
 
 // dateShares follows a scheduler's dates, which also say what their jobs held. A short job may have been in no list.
-func (d *Dater) dateShares(lines []Line, dates *Dates, period Interval) {
+func (d *Dater) dateShares(lines []Line, dates *Dates, period Interval, resizes []bool) {
+	reachAt := func(edge int) int64 {
+		if d.Format7 && resizes[edge] { // the time beyond has a share of its own
+			return 0
+		}
+		return dateSlack
+	}
 	for i, dated := range dates.Runs {
 		if shares := dates.Shares[i]; len(shares) > 0 {
 			staked := forCorrection(d, func() []billing.Stake { return StakesOf(shares, d.Cluster.NumbersOf) })
 			d.correct(func() {
 				stakes := staked()
 				for _, run := range d.Book.RunsOf(lines[i].Name) {
-					d.Book.DateStakes(run, stakes, max(dated.Started, period.From), cmp.Or(dated.Ended, period.Until))
+					d.Book.DateStakes(run, stakes, max(dated.Started, period.From), cmp.Or(dated.Ended, period.Until), billing.Reach{Before: reachAt(i), After: reachAt(i + 1)})
 				}
 			})
 		}

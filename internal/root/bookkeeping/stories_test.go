@@ -16,7 +16,6 @@ var (
 	firstStory = flag.Uint64("stories.first", 1, "the first seed of TestStories")
 	stories    = flag.Uint64("stories.count", 40, "how many it plays")
 	shrink     = flag.Bool("stories.shrink", false, "take from a story that fails all that it can do without")
-	slack      = flag.Int64("stories.slack", billing.DateSlack, "")
 	kinds      = flag.String("stories.kinds", "", "")
 )
 
@@ -97,7 +96,7 @@ func (s *story) faults(trace func(*play, state.Command)) (faults []string) {
 // unsureOf returns the node-milliseconds by which a job's bill may be off.
 func (s *story) unsureOf(id string) (millis int64) {
 	for _, st := range s.stintsOf(id) {
-		millis += (*slack + 10) * int64(len(st.nodes))
+		millis += 10 * int64(len(st.nodes))
 	}
 	return millis
 }

@@ -63,6 +63,8 @@ type stretch struct {
 	guessed           bool     // a recovery has lost its end, and nothing has dated that
 	late              bool     // it was added after a recovery, perhaps from as early as the book then allowed
 	kept              bool     // it has a sum from a file, which no other run can take over
+	lateStart         bool     // as in billing.Label
+	lateEnd           bool     // a file's record of it has a gap, as when a list has ended it with no date
 	revivedFrom       int64    // as in KnownRun
 	final, unfinished bool     // as in billing.Run
 	line              *Line    // is set if fill has added it
@@ -73,6 +75,7 @@ func (d *Dater) timelineOf(line Line) *timeline {
 	t, j := &timeline{Dater: d, line: line, known: RunsOf(d.Book, line.Name)}, d.Cluster.Job(line.Name)
 	for _, known := range t.known {
 		run := stretch{key: known.Started, undated: between(known.UndatedFrom, known.UndatedUntil), resumed: known.Resumed, guessed: known.EndGuessed, final: known.Final, late: known.Late, kept: known.Kept, unfinished: known.Unfinished, revivedFrom: known.RevivedFrom}
+		run.lateStart, run.lateEnd = known.LateStart, known.LateEnd
 		run.Interval = between(known.Started+known.Stepped, cmp.Or(known.Ended, stillRuns))
 		t.booked = append(t.booked, run)
 		if run.isOpen() && (j == nil || j.Started != run.key) {
@@ -119,7 +122,7 @@ func startingAt(runs []stretch, date int64) int {
 // asStart returns the booked start that a scheduler's date stands for, or else that date. A notice's date is the more exact.
 func (t *timeline) asStart(date int64) int64 {
 	return t.nearest(date, func(run stretch) int64 {
-		if run.late && t.Format7 && t.knownSince() <= date && date < run.From {
+		if t.Format7 && t.knownSince() <= date && (run.lateStart || run.late && date < run.From) {
 			return 0 // near no date
 		}
 		return run.From
@@ -130,7 +133,9 @@ func (t *timeline) asStart(date int64) int64 {
 func (t *timeline) asEnd(date int64) int64 {
 	return t.nearest(date, func(run stretch) int64 {
 		switch {
-		case run.unfinished && run.Until < date, t.Format7 && run.undated.Until == run.Until && date < run.Until: // no notice has dated either
+		case run.unfinished && run.Until < date, t.Format7 && (run.undated.Until == run.Until || run.lateEnd) && date < run.Until: // no notice has dated either
+			return 0
+		case slices.ContainsFunc(t.booked, func(next stretch) bool { return next.lateStart && next.From == run.Until }): // a list has ended it, for that
 			return 0
 		case !run.guessed || !t.Format5:
 			return run.Until
@@ -328,6 +333,7 @@ func (t *timeline) save() {
 	if !t.runsNow() {
 		t.Cluster.EndJob(t.line.Name)
 	}
+	t.makeRoomForAllocations()
 	for _, old := range t.booked {
 		if old.length() > 0 && startingAt(t.runs, old.From) < 0 {
 			t.redateEnd(t.line.Name, old.key, old.From)
