@@ -143,10 +143,13 @@ func (b *Book) shortens(r *Run, kept *Record) bool {
 }
 
 // fillsGap reports whether a run has been recorded again, as a kept record has it but with more time measured. If it ran
-// into the lost time, the gap may be right for a reason that only the lost changes had.
+// into the lost time, a gap there may be right for a reason that only the lost changes had, unless it is from an earlier recovery.
 func (b *Book) fillsGap(r *Run, kept *Record) bool {
 	again := r.Saved
-	if again == nil || r.Stale != 0 || r.Until > b.LastLost.From || kept.Afterwards != nil || again.Afterwards != nil {
+	if again == nil || r.Stale != 0 || kept.Afterwards != nil || again.Afterwards != nil {
+		return false
+	}
+	if lost := r.nodeMillis(Period{b.LastLost.From, r.Until}); r.Until > b.LastLost.From && (!b.Format7 || kept.Sums.Gap <= lost && kept.Unwitnessed.Within == 0) {
 		return false
 	}
 	same := again.Ended == kept.Ended && again.EndGuessed == kept.EndGuessed && again.Sums.Had == kept.Sums.Had

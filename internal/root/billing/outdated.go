@@ -294,7 +294,7 @@ func (b *Book) doubtCut(r *Run) {
 	for _, piece := range b.byID[r.ID] {
 		if piece.CopiedAt != 0 && piece.Ended == r.Started && piece.From < r.From && !piece.EndGuessed && piece.Revival.Doubted {
 			piece.EndGuessed, piece.Revival.Cleared, piece.Revival.Unlisted = true, piece.Until, false
-			b.mark(piece, &piece.Outdated.Over, Region{piece.lastNodes(), Period{r.paidUntil(), piece.Until}})
+			b.mark(piece, &piece.Outdated.Over, Region{piece.lastNodes(), Period{max(r.Revival.LastList, r.Listed.Until), piece.Until}})
 			b.note(piece)
 		}
 	}

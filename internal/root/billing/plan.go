@@ -166,7 +166,7 @@ func (c *Collector) questionFor(r *Run, part Region, inner bool) *question {
 	if inner && portions == nil {
 		span.Slack = max(span.Slack, leastGap) // what is misplaced goes to the run's next piece
 	}
-	if r.Revival != nil && part.Overlaps(r.Revival.Lost) {
+	if r.Revival != nil && part.Overlaps(r.Revival.Lost) && (part.Until > r.CopiedAt || r.Revival.Doubted || !c.book.Format7) { // grants may never have named a job for which a file and dates both speak
 		c.vouch(r, part, &span)
 	}
 	return &question{Span: span, missing: regions{part}, portions: portions, attested: r.attested(), began: c.now, repeat: c.now}

@@ -171,7 +171,7 @@ func (c *Collector) pursueSalvage(a *account) clock.Time {
 		a.inquiries = append(a.inquiries, q)
 		open := slices.ContainsFunc(q.pieces, func(piece *question) bool { return len(piece.missing) > 0 })
 		if !open || c.now.Sub(q.began) >= voidPatience {
-			q.Measurement = f.sure(q.heard(), float64(c.MostDraw), !r.Unsurveyed.Overlaps(f.Sum.Period))
+			q.Measurement = f.sure(q.heard(), float64(c.MostDraw), !r.Unsurveyed.Overlaps(f.Sum.Period) && f.Sum.Shared == 0)
 			c.entry.Salvaged = append(c.entry.Salvaged, q.Salvage)
 		}
 		for _, piece := range q.pieces {
@@ -208,6 +208,7 @@ func (q *inquiry) heard() (sum Measurement) {
 
 // sure returns the least that can have been drawn where the slice is still right. It leaves a gap that makes up for all that may be missing.
 // It takes what the void part's nodes remember of it, the most watts that a node draws or 0, and whether the slice has its true peak.
+// A shared one may not, since a count has the mean of the run's fractions.
 func (f former) sure(void Measurement, mostDraw float64, hasPeak bool) Measurement {
 	all := float64(f.Sum.Joules)
 	mostIn := func(list regions, known Measurement) float64 {
