@@ -185,7 +185,7 @@ func (r *Root) Inherit(all []billing.Inheritance) {
 	}
 	numbers := map[string]ranges.Set{}
 	for i := range all {
-		if members := billing.WholePart(all[i].Members); len(all[i].On) > 0 && numbers[members] == nil {
+		if members := billing.WholePart(all[i].AllNodes()); len(all[i].On) > 0 && numbers[members] == nil {
 			numbers[members] = r.state.NumbersOf(members)
 		}
 	}

@@ -38,7 +38,7 @@ func (b *Book) takeBack(r *Run, a asideSum) (taken bool) {
 	p := a.Sum.Period
 	isDated := !r.EndGuessed && !r.Undated.Overlaps(p) && len(r.Unsure.during(p)) == 0 && r.UnknownBefore <= p.From && slices.EqualFunc(r.stayed(p), a.On, Region.equals)
 	straddles := func(s Slice) bool { return s.Overlaps(p) && s.common(p) != s.Period }
-	if !isDated || slices.ContainsFunc(r.Slices, straddles) || b.mayBeAnothers(r, a) {
+	if !isDated || slices.ContainsFunc(r.Slices, straddles) || b.mayBeAnothers(r, a) || b.hasOtherSharers(r, a) {
 		return false
 	}
 	r.recount(p)
@@ -52,6 +52,19 @@ func (b *Book) takeBack(r *Run, a asideSum) (taken bool) {
 
 func (r Region) equals(other Region) bool {
 	return r.Period == other.Period && slices.Equal(r.Nodes, other.Nodes)
+}
+
+// hasOtherSharers reports whether a run's neighbours have turned out to have other times than those by which a sum was divided.
+func (b *Book) hasOtherSharers(r *Run, a asideSum) bool {
+	if !b.Format7 || len(r.Stakings) == 0 {
+		return false
+	}
+	differs := -a.Sum.Shared
+	for _, region := range a.On {
+		shared, _ := b.timeBeside(r, region) // mayBeAnothers has seen that they are known
+		differs += shared
+	}
+	return max(differs, -differs) > r.tolerance(a.Sum.Period)
 }
 
 // mayBeAnothers reports whether another run has a better claim to any of a sum's time. It may have been dated there since.

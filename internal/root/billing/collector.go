@@ -162,7 +162,7 @@ func (c *Collector) Inherit(all []Inheritance, numbersOf func(string) ranges.Set
 	c.offeredNews = c.offeredNews || len(c.inherited) > 0
 	for at, i := range c.inherited {
 		if len(i.On) > 0 { // the lost log may have given some numbers to other nodes
-			c.inherited[at].On = i.On.Common(numbersOf(WholePart(i.Members)))
+			c.inherited[at].On = i.On.Common(numbersOf(WholePart(i.AllNodes())))
 		}
 	}
 	slices.SortFunc(c.inherited, func(a, b Inheritance) int {

@@ -77,7 +77,10 @@ func (s Stake) plus(other Stake) Stake {
 // recordWithDoubts returns an ended run's record as it is to be saved, but for its numbers.
 func (b *Book) recordWithDoubts(r *Run) Record {
 	record := r.record(r.Period)
-	record.Afterwards = r.afterwards()
+	if stake, even := r.evenStake(); even && b.Format7 {
+		record.Held = [2]int64{stake.GPUs, stake.CPUs}
+	}
+	record.Afterwards, record.Unfinished = r.afterwards(), r.Unfinished
 	b.doubtShares(r, r.Period, &record)
 	for part := record.Afterwards; part != nil; part = part.Afterwards {
 		b.doubtShares(r, Period{r.Until - part.Lasted, r.Until}, part)

@@ -215,19 +215,24 @@ func (b *Book) outdateDivided(r *Run) {
 	if r.Outdated.Shared == 0 || !b.knowsAllBeside(r) {
 		return
 	}
-	var shared regions
 	filed := Region{r.allNodes(), r.Filed.common(Period{0, b.LastLost.Until})}
-	near, known := b.index.near(filed)
-	for _, other := range append(near, b.index.revivedOn(filed.Nodes, func(other *Run) bool { return other.unseenUntil() > r.From })...) {
-		for _, place := range append(other.stayed(filed.Period), b.unseenTime(other)...) {
-			if place = place.common(filed); other.ID != r.ID {
+	if shared, known := b.timeBeside(r, filed); known && r.Outdated.Shared > shared+r.tolerance(filed.Period) {
+		b.mark(r, &r.Outdated.Short, filed)
+	}
+}
+
+// timeBeside returns the node-milliseconds of a region that other jobs than a run's may have had.
+func (b *Book) timeBeside(r *Run, region Region) (_ int64, known bool) {
+	var shared regions
+	near, known := b.index.near(region)
+	for _, other := range append(near, b.index.revivedOn(region.Nodes, func(other *Run) bool { return other.unseenUntil() > region.From })...) {
+		for _, place := range append(other.stayed(region.Period), b.unseenTime(other)...) {
+			if place = place.common(region); other.ID != r.ID {
 				shared = shared.without(place).with(place)
 			}
 		}
 	}
-	if known && r.Outdated.Shared > shared.nodeMillis(filed.Period)+r.tolerance(filed.Period) {
-		b.mark(r, &r.Outdated.Short, filed)
-	}
+	return shared.nodeMillis(region.Period), known
 }
 
 // tolerance returns by how many node-milliseconds two counts of a period may differ for no reason.

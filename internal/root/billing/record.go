@@ -55,6 +55,11 @@ type Record struct {
 	// Shared is the part of Measured in which it divided its nodes' energy with other jobs.
 	Shared int64 `cbor:"35,keyasint,omitzero" format:"6"`
 
+	Unfinished bool `cbor:"31,keyasint,omitzero" format:"7"` // as in Run
+
+	// Held is the GPUs and the CPUs of its stake, if that was the same throughout. A recovery needs it.
+	Held [2]int64 `cbor:"30,keyasint,omitzero" format:"7"`
+
 	// Doubted is time that both Measured and the gap have; see Measurement.Doubted and Revival.OnTrust.
 	Doubted int64 `cbor:"38,keyasint,omitzero" format:"7"`
 

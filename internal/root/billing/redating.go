@@ -24,10 +24,9 @@ func (b *Book) unfold(r *Run) {
 	}
 }
 
-// Unfold comes before dates say which nodes a run had throughout a period. A file has only all that it ever had, so those are then no better known.
-func (b *Book) Unfold(r *Run, from, until int64) {
-	copied, known := r.copied()
-	if !b.Format7 || known || r.CopiedAt == 0 || len(r.Stays) < 2 || len(r.Stays[0].Nodes) > 0 || b.timeOf(from) > copied.From+DateSlack || b.timeOf(until) < r.Until-DateSlack {
+// Unfold comes before dates say which nodes a run had at each time. If it had several sets, a file does not say that.
+func (b *Book) Unfold(r *Run) {
+	if _, known := r.copied(); known || r.CopiedAt == 0 || len(r.Stays) < 2 || len(r.Stays[0].Nodes) > 0 {
 		return
 	}
 	b.unlist(r)
@@ -112,7 +111,7 @@ func (b *Book) reopen(r *Run, kept *Inheritance) {
 		after := kept.Sums.Gap - kept.Doubted - (kept.Sums.Had - kept.Measured)
 		r.Revival.Cleared, r.Revival.Unlisted = r.Until+after/int64(kept.On.Size()), false
 	} else {
-		r.Revival.Fate, r.Listed = RanOn, Slice{}
+		r.Revival.Fate, r.Listed, r.Unfinished = RanOn, Slice{}, kept.Unfinished
 	}
 	b.keepSum(r, kept)
 }

@@ -24,8 +24,12 @@ func (b *Book) LostSince() int64 {
 // It also has that record corrected, if the book has measured more of its run.
 func (c *Collector) Yield(kept *Record, nodes ranges.Set) {
 	b := c.book
+	whole := &Inheritance{Record: *kept, On: nodes}
+	if kept.Held != [2]int64{} {
+		whole.Stakes = []Stake{{GPUs: kept.Held[0], CPUs: kept.Held[1]}}
+	}
 	if kept.Number != 0 {
-		c.offerKept(&Inheritance{Record: *kept, On: nodes})
+		c.offerKept(whole)
 	}
 	if kept.Measured == 0 || kept.Ended != 0 && kept.Number <= b.Forgotten { // the log that was kept had that one
 		return
@@ -42,7 +46,7 @@ func (c *Collector) Yield(kept *Record, nodes ranges.Set) {
 	neighbours, _ := c.neighbours(known, region)
 	paidForAll := kept.Ended != 0 && (kept.Measured >= int64(nodes.Size())*kept.Lasted || kept.Shared > 0) // or for its share
 	for _, r := range neighbours {
-		if known != nil && b.Format7 && r.mayShareWith(known) { // each pays its share
+		if known != nil && b.Format7 && r.mayShareWith(known) || known == nil && len(whole.Stakes) > 0 && len(r.Stakings) > 0 && b.mayReopen(whole) { // each pays its share
 			continue
 		}
 		if r.Revival != nil && (rival.outranks(kept.Priority, r, r.Priority) || paidForAll && rival != known && r.ID != kept.ID) && !r.taken().covers(region) {

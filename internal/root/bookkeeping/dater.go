@@ -84,7 +84,7 @@ type KnownRun struct {
 	Started, Ended            int64 // Ended is 0 while it runs
 	UndatedFrom, UndatedUntil int64 // as given to setUndated
 	Stepped                   int64 // by how much the clocks have been stepped since Started was read; the other dates are by the present clocks
-	RevivedFrom               int64 // if a backup has brought it back: when it began, before any month's end cut it
+	CarriedFrom               int64 // when it began, if a backup has brought it back or a month's end has cut it off; or 0
 	Owner                     billing.Owner
 	Resumed                   bool // it was said to go on from a suspension
 	Late, Kept, Unfinished    bool // as in stretch
@@ -96,7 +96,7 @@ type KnownRun struct {
 func RunsOf(book *billing.Book, id string) (runs []KnownRun) {
 	for _, r := range book.RunsOf(id) {
 		known := KnownRun{Started: r.Started, Stepped: book.DateOf(r.From) - r.Started, Owner: r.Owner, Resumed: r.Resumed, EndGuessed: r.EndGuessed, Final: r.Final, Unfinished: r.Unfinished}
-		known.Kept, known.RevivedFrom = r.CopiedAt != 0 && r.Copy.Millis > 0, revivedFrom(book, r)
+		known.Kept, known.CarriedFrom = r.CopiedAt != 0 && r.Copy.Millis > 0, carriedFrom(book, r)
 		if known.Late = book.IsAddedToLostTime(r); r.Ended != 0 {
 			known.Ended = book.DateOf(r.Until)
 		}

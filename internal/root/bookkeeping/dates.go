@@ -122,7 +122,10 @@ func (t *timeline) follow(run DatedRun, period Interval, restart int64) {
 			return
 		}
 	}
-	t.fill(between(from, t.asEnd(until)), resumed)
+	if end = t.asEnd(until); t.Format7 && run.Ended == 0 && end < start { // that was the end of its run before
+		end = until
+	}
+	t.fill(between(from, end), resumed)
 }
 
 // attest says that a scheduler has accounted for a job's time, so none of it is unwitnessed. It has said just when the job ran in the period.

@@ -41,10 +41,10 @@ func (t *timeline) dropEmptyGuesses(period Interval) {
 	}
 }
 
-// isHiddenByBackup reports whether a run that was brought back reaches into a later one, which may have had other nodes.
-func (t *timeline) isHiddenByBackup(later Interval) bool {
+// isHidden reports whether a backup or a month's end has carried an earlier run on into a later one, which may have had other nodes.
+func (t *timeline) isHidden(later Interval) bool {
 	return slices.ContainsFunc(t.booked, func(run stretch) bool {
-		return run.revivedFrom != 0 && run.revivedFrom+dateSlack < later.From && run.within(later).length() > 0
+		return run.carriedFrom != 0 && run.carriedFrom+dateSlack < later.From && run.within(later).length() > 0
 	})
 }
 
@@ -65,8 +65,8 @@ func (t *timeline) noteDated(period Interval) {
 	t.correct(func() { book.NoteDated(id, period.From, period.Until) })
 }
 
-func revivedFrom(book *billing.Book, r *billing.Run) int64 {
-	if r.Revival == nil || r.CopiedAt != 0 {
+func carriedFrom(book *billing.Book, r *billing.Run) int64 {
+	if r.Began == 0 && (r.Revival == nil || r.CopiedAt != 0) {
 		return 0
 	}
 	return book.DateOf(cmp.Or(r.Began, r.From))

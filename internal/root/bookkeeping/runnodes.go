@@ -137,11 +137,11 @@ func (t *timeline) saveAllocations() {
 // makeRoomForAllocations comes before the timeline's other corrections.
 func (t *timeline) makeRoomForAllocations() {
 	for _, p := range joined(t.allocations) {
-		t.correct(func() {
-			for _, run := range t.Book.RunsOf(t.line.Name) {
-				t.Book.Unfold(run, p.From, p.Until)
+		for _, run := range t.runs {
+			if t.Format7 && t.isBooked(run) && p.From <= run.From+dateSlack && min(run.Until, t.At) <= p.Until+dateSlack {
+				t.correctRun(t.line.Name, run.key, t.Book.Unfold)
 			}
-		})
+		}
 	}
 }
 
@@ -172,7 +172,7 @@ func (t *timeline) mayHaveOtherNodes(run DatedRun, period Interval) bool {
 	if !t.Format7 || isFromSqueue(period) {
 		return false
 	}
-	return run.Started < period.From && t.wasResizedAt(run.Started) || t.isHiddenByBackup(between(run.Started, cmp.Or(run.Ended, stillRuns)))
+	return run.Started < period.From && t.wasResizedAt(run.Started) || t.isHidden(between(run.Started, cmp.Or(run.Ended, stillRuns)))
 }
 
 // followElsewhere is follow for a run that has no registered node, as when a job has shrunk out of this hall. One on nodes that have since been removed stands as it is.

@@ -65,7 +65,7 @@ type stretch struct {
 	kept              bool     // it has a sum from a file, which no other run can take over
 	lateStart         bool     // as in billing.Label
 	lateEnd           bool     // a file's record of it has a gap, as when a list has ended it with no date
-	revivedFrom       int64    // as in KnownRun
+	carriedFrom       int64    // as in KnownRun
 	final, unfinished bool     // as in billing.Run
 	line              *Line    // is set if fill has added it
 }
@@ -74,7 +74,7 @@ type stretch struct {
 func (d *Dater) timelineOf(line Line) *timeline {
 	t, j := &timeline{Dater: d, line: line, known: RunsOf(d.Book, line.Name)}, d.Cluster.Job(line.Name)
 	for _, known := range t.known {
-		run := stretch{key: known.Started, undated: between(known.UndatedFrom, known.UndatedUntil), resumed: known.Resumed, guessed: known.EndGuessed, final: known.Final, late: known.Late, kept: known.Kept, unfinished: known.Unfinished, revivedFrom: known.RevivedFrom}
+		run := stretch{key: known.Started, undated: between(known.UndatedFrom, known.UndatedUntil), resumed: known.Resumed, guessed: known.EndGuessed, final: known.Final, late: known.Late, kept: known.Kept, unfinished: known.Unfinished, carriedFrom: known.CarriedFrom}
 		run.lateStart, run.lateEnd = known.LateStart, known.LateEnd
 		run.Interval = between(known.Started+known.Stepped, cmp.Or(known.Ended, stillRuns))
 		t.booked = append(t.booked, run)
