@@ -107,6 +107,11 @@ func (b *Book) Apply(e *Entry) {
 		}
 	}
 	b.KnownSince, b.AwaitsFiles = b.knownSince(e.Unrecorded), b.AwaitsFiles && !e.FilesRead
+	if e.FilesRead {
+		for _, r := range b.runs() {
+			b.attestUnended(r)
+		}
+	}
 	if e.Draw != nil {
 		b.Draw.Apply(e.Draw, b.closePage)
 	}

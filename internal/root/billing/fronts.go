@@ -29,6 +29,13 @@ func (b *Book) attestShare(r *Run, p Period) {
 	b.note(r)
 }
 
+// attestUnended is for a run that is said to have gone on, and that the roots' files have with no end. They would have that of a run before a requeue.
+func (b *Book) attestUnended(r *Run) {
+	if b.Format7 && !b.AwaitsFiles && r.Ended == 0 && r.Revival != nil && r.Revival.Confirmed && r.CopiedAt == 0 && r.Filed.Until == Forever {
+		b.attestShare(r, r.Revival.Lost)
+	}
+}
+
 func (r *Run) attested() Period {
 	if r.Revival == nil {
 		return Period{}

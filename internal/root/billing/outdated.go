@@ -85,7 +85,7 @@ func (b *Book) reviewKeptSums() {
 		b.doubtCut(r)
 	}
 	for _, r := range runs {
-		if _, known := r.copied(); known && r.CopiedAt != 0 && !r.EndGuessed && !r.Revival.Doubted && (r.doubts(r.Copy) || b.mayFillGap(r)) { // and its scheduler has dated it
+		if _, known := r.copied(); known && r.CopiedAt != 0 && r.mayBeCountedAgain() && (r.doubts(r.Copy) || b.mayFillGap(r)) {
 			b.unlist(r)
 			b.unfold(r)
 			r.Closed = b.Now
@@ -96,6 +96,11 @@ func (b *Book) reviewKeptSums() {
 }
 
 func (r *Run) isFiled() bool { return r.Filed != Period{} }
+
+// mayBeCountedAgain reports whether the book knows as much of a reopened run as its file did: its scheduler has dated it, or its record has its share.
+func (r *Run) mayBeCountedAgain() bool {
+	return !r.EndGuessed && (!r.Revival.Doubted || r.Outdated.Recorded && len(r.Stakings) > 0 && r.Outdated.Gap == 0)
+}
 
 // doubts reports whether one of the run's kept sums is worth counting again.
 func (r *Run) doubts(kept Slice) bool {

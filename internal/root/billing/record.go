@@ -106,6 +106,13 @@ func (r *Record) keepFirstEnd(old *Record) {
 	}
 }
 
+func (r *Record) stakes() []Stake {
+	if r.Held == [2]int64{} {
+		return nil
+	}
+	return []Stake{{GPUs: r.Held[0], CPUs: r.Held[1]}}
+}
+
 // MeanNodes returns how many nodes the job had on average.
 func (r *Record) MeanNodes() float64 {
 	if r.Lasted <= 0 || r.Sums.Had <= 0 {

@@ -2,6 +2,7 @@ package billing
 
 import (
 	"cmp"
+	"slices"
 
 	"wattlease/internal/protocol/wire"
 )
@@ -102,6 +103,7 @@ func (b *Book) mustGuessEnd(r *Run, by Evidence) bool {
 func (b *Book) Confirm(r *Run) {
 	if r.ranOn(); r.Revival != nil {
 		r.Revival.Confirmed = b.Format5
+		b.attestUnended(r)
 	}
 }
 
@@ -121,7 +123,7 @@ func (b *Book) ConfirmAll() {
 		return
 	}
 	b.InDoubt = false
-	for r := range b.running {
+	for _, r := range sortedOnce(slices.Collect(b.running)) {
 		b.Confirm(r)
 	}
 	b.Clear(b.ended, Unlisted)

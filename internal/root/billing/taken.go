@@ -24,10 +24,7 @@ func (b *Book) LostSince() int64 {
 // It also has that record corrected, if the book has measured more of its run.
 func (c *Collector) Yield(kept *Record, nodes ranges.Set) {
 	b := c.book
-	whole := &Inheritance{Record: *kept, On: nodes}
-	if kept.Held != [2]int64{} {
-		whole.Stakes = []Stake{{GPUs: kept.Held[0], CPUs: kept.Held[1]}}
-	}
+	whole := &Inheritance{Record: *kept, On: nodes, Stakes: kept.stakes()}
 	if kept.Number != 0 {
 		c.offerKept(whole)
 	}
@@ -46,13 +43,21 @@ func (c *Collector) Yield(kept *Record, nodes ranges.Set) {
 	neighbours, _ := c.neighbours(known, region)
 	paidForAll := kept.Ended != 0 && (kept.Measured >= int64(nodes.Size())*kept.Lasted || kept.Shared > 0) // or for its share
 	for _, r := range neighbours {
-		if known != nil && b.Format7 && r.mayShareWith(known) || known == nil && len(whole.Stakes) > 0 && len(r.Stakings) > 0 && b.mayReopen(whole) { // each pays its share
+		if len(r.Stakings) > 0 && b.knowsShareOf(whole) { // each pays its share
 			continue
 		}
 		if r.Revival != nil && (rival.outranks(kept.Priority, r, r.Priority) || paidForAll && rival != known && r.ID != kept.ID) && !r.taken().covers(region) {
 			c.yielding = append(c.yielding, Recount{Run: r.Serial, Period: region.Period, Taken: nodes})
 		}
 	}
+}
+
+// knowsShareOf reports whether the book has the run of a kept record with its stakes, or is about to.
+func (b *Book) knowsShareOf(kept *Inheritance) bool {
+	if r := b.Find(kept.Key); r != nil {
+		return b.Format7 && len(r.Stakings) > 0
+	}
+	return len(kept.Stakes) > 0 && b.mayReopen(kept)
 }
 
 // offerKept has the next entry carry a kept record, if that is news. It is looked at again whenever its run changes, so no reader sees it after the date that corrects it.

@@ -19,7 +19,7 @@ import (
 	"wattlease/internal/root/state"
 )
 
-// play is a story under way, on one root with a real state, collector and file. Its nodes are models, so it is about thirty times as quick as the simulator.
+// play is a story under way, on one root with a real state, collector and file. Its nodes are models, so it is about ten times as quick as the simulator.
 type play struct {
 	story
 	dir    string

@@ -14,15 +14,22 @@ import (
 
 var (
 	firstStory = flag.Uint64("stories.first", 1, "the first seed of TestStories")
-	stories    = flag.Uint64("stories.count", 40, "how many it plays")
+	stories    = flag.Uint64("stories.count", 20, "how many it plays")
 	shrink     = flag.Bool("stories.shrink", false, "take from a story that fails all that it can do without")
-	kinds      = flag.String("stories.kinds", "", "")
 )
 
 // In a story, jobs move, shrink, run again and cross a month's end around restores. Once the scheduler has dated them all, each must pay what it owes, or have a gap for it.
 func TestStories(t *testing.T) {
 	t.Parallel()
 	for seed := *firstStory; seed < *firstStory+*stories; seed++ {
+		checkStory(t, drawStory(seed))
+	}
+}
+
+// Each of these once had a wrong bill, of another kind.
+func TestStoriesThatOnceFailed(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{53, 58, 63, 68, 80, 90, 104, 118, 137, 150, 162, 174, 182, 225, 239, 250, 272, 304, 308, 329, 331, 354, 359, 384, 389, 538, 548, 662, 747, 788, 833, 973, 2254, 2320, 2325} {
 		checkStory(t, drawStory(seed))
 	}
 }
@@ -57,11 +64,7 @@ func checkStory(t *testing.T, s story) {
 func (s *story) faults(trace func(*play, state.Command)) (faults []string) {
 	records := (&play{story: *s, trace: trace}).run()
 	for _, id := range s.ids() {
-		fail := func(format string, args ...any) {
-			if kind, _, _ := strings.Cut(format, ":"); *kinds == "" || strings.Contains(*kinds, kind) {
-				faults = append(faults, fmt.Sprintf(format, args...))
-			}
-		}
+		fail := func(format string, args ...any) { faults = append(faults, fmt.Sprintf(format, args...)) }
 		var last int64
 		for _, r := range records[id] {
 			if r.Lasted > 0 && r.Started < last {
