@@ -156,6 +156,7 @@ day; [docs/performance.md](../docs/performance.md) has the current ones.
 | | [the-books-desk](the-books-desk.md) | How do bills leave that loop, when dates can end a job? |
 | | [late-bills](late-bills.md) | How do bills stay right when news is late, or the book is full? |
 | | [kept-records](kept-records.md) | What does a bill say when a neighbour is in doubt, or a restore has kept its record? |
+| | [bill-stories](bill-stories.md) | How are the bills of jobs that move or run again checked around a restore? |
 | | [packed-nodes](packed-nodes.md) | How does a bill cost the same on a node with 512 jobs? |
 | | [first-list](first-list.md) | Where a first list's time goes |
 | | [flooded-snapshots](flooded-snapshots.md) | What a flooded book costs in snapshots |

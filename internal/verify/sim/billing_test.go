@@ -74,7 +74,8 @@ func TestBillingSeeds(t *testing.T) {
 // These once lost a run between two restores, cut a gap short, gave a job's energy to one whose end nobody knew, or froze a kept record.
 func TestBillingSeedsThatOnceFailed(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []uint64{971007427, 971008334, 971009030, 971006774, 974005971, 980000163, 980000070, 980000106, 980000558, 980000731, 980001630, 980001951, 980001998, 981000206, 981002214} {
+	for _, seed := range []uint64{971007427, 971008334, 971009030, 971006774, 974005971, 980000163, 980000070, 980000106, 980000558, 980000731, 980001630, 980001951, 980001998, 981000206, 981002214,
+		981000890, 981002234, 981002762, 981002966, 982001114, 982001438} {
 		runBillingSeed(t, seed)
 	}
 }
@@ -430,7 +431,7 @@ func (b *billingRun) checkBill(job scenario.Job, saved billing.Record) {
 		ended, owed = r.Ended-r.Sums.Gap/int64(r.Nodes), b.joules(job.Nodes, r.Started, b.dateOf(endOf(job)))
 	}
 	switch b.read[saved.Key] = saved; {
-	case b.undatedEnd(r).Length() > 0 && billing.IsMonthsEnd(r.Started) && r.Measured == 0 && r.Sums.Joules == 0: // all of that piece is a gap
+	case b.undatedEnd(r).Length() > 0 && billing.IsMonthsEnd(r.Started) && r.Measured == 0 && r.Sums.Joules == 0 && r.Sums.Gap+r.Shared >= r.Lasted*int64(r.Nodes): // all of that piece is a gap
 	case r.Lasted == 0 && billing.IsMonthsEnd(r.Started) && r.Sums.Joules == 0: // the job turned out not to have run on
 	case r.Started < b.dateOf(job.Start) || ended > b.dateOf(endOf(job)) && !r.EndGuessed || r.Lasted > r.Ended-r.Started:
 		b.fail("bill", "a run from %d to %d has the record %+v", b.dateOf(job.Start), b.dateOf(endOf(job)), r)

@@ -86,7 +86,6 @@ Most of these entries patch the design of f1db4f7, in which every root worked ou
 - [A kept record ignored the scheduler's dates](kept-record-ignores-dates.md)
 - [Kept records still ignored dates](kept-records-ignore-more-dates.md)
 - [After a restore, dates could not put a kept record right](kept-records-stay-frozen.md)
-- [After a restore, dates could not put a kept record right](kept-records-stay-frozen.md)
 - [A date just before a crash wiped a job's bill](late-copy-wipes-bill.md)
 - [A job that was found late had too low a peak](late-count-misses-peak.md)
 - [A late end notice left a job paying until the month's end](late-end-pays-until-the-months-end.md)
@@ -108,6 +107,7 @@ Most of these entries patch the design of f1db4f7, in which every root worked ou
 - [A job at a registered maximum was recorded as waiting for watts](max-recorded-as-catching-up.md)
 - [A month's end forgot runs before they were counted](months-end-forgets-uncounted-jobs.md)
 - [A job that changes partition counts as none in the second](moved-job-counts-as-none.md)
+- [A job that moved or ran again was billed wrongly after a restore](moved-jobs-through-a-restore.md)
 - [A job paid for a whole node while nobody knew if its neighbour ran](neighbour-pays-for-a-sharers-gap.md)
 - [A job newer than the backup had a gap until the first list](new-job-waits-for-first-list.md)
 - [A job lost an operator's priority between two of its pods](next-pod-drops-operators-priority.md)
