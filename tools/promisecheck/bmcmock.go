@@ -57,6 +57,8 @@ type bmc struct {
 	demand   int64
 	off      bool   // neither it nor its node has power
 	fault    string // silent, errors, refuses, forgets, late or none
+	stuck    int64  // if not 0, what the node draws, whatever its limits
+	caught   bool   // it then counts at its highest setting
 	hidden   int    // how many of the last parts it does not list
 	sessions map[string]bool
 	boots    int
@@ -72,10 +74,16 @@ func (b *bmc) measure(t int64) (s sums) {
 	s = sums{b.rest(), b.rest(), b.rest()}
 	for _, p := range b.parts {
 		draw := min(highest(&p.tails, t, p.setting()), (b.demand-b.rest())/int64(len(b.parts)))
+		if b.stuck != 0 {
+			draw = (b.stuck - b.rest()) / int64(len(b.parts))
+		}
 		for p.recent = append(p.recent, step{t, draw}); p.recent[0].at < t-sec; {
 			p.recent = p.recent[1:]
 		}
 		s = sums{s.settings + p.counts(), s.bounds + highest(&p.counted, t, p.counts()), s.draw + draw}
+	}
+	if b.caught {
+		s.settings, s.bounds = maxW, maxW
 	}
 	return s
 }

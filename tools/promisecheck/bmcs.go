@@ -107,6 +107,9 @@ func bmcCase(pl plan) func(*harness) {
 		go p.sampleForEver()
 		c.need("/v1/cap", body{"cap_w": c.times(2100)})
 		p.from, p.holds = now(), pl.trouble != "none"
+		if pl.stuck {
+			s.catchStuck()
+		}
 		w := c.crew(now() + int64(pl.seconds*1e9))
 		w.loop(func(r *rand.Rand) { w.rest(between(r, 15, 80)); c.setCap(c.times(between(r, 1700, 2300))) })
 		if !p.holds { // under faults, watts need longer to come back than there is between two limits
@@ -121,6 +124,24 @@ func bmcCase(pl plan) func(*harness) {
 		s.expectLimits()
 		p.askOutcomes()
 	}
+}
+
+// catchStuck has the last two groups ignore their limits under load. They must be quarantined in 15 s, and have room in 30. They then stay idle.
+func (s *bmcs) catchStuck() {
+	const last = bmcCount/bmcGroup - 1
+	both := func(f func(*bmc)) { s.change(last-1, f); s.change(last, f) }
+	began := now()
+	both(func(b *bmc) { b.stuck = maxW })
+	s.count("stuck devices")
+	var list []nodeView
+	if !until(15, func() bool {
+		sleep(0.2)
+		return s.cluster.fetch("/v1/nodes?state=quarantined", &list) && len(list) == 2*bmcGroup
+	}) {
+		s.broke("quarantine", "15 s after eight BMCs began to ignore their limits, %d nodes were quarantined", len(list))
+	}
+	sleepUntil(began + 30*sec)
+	both(func(b *bmc) { b.stuck, b.caught = 900, true })
 }
 
 // makeTrouble switches some of the first four groups off and on, and has the BMCs of the others fail.

@@ -13,6 +13,7 @@ type campus struct {
 	*plant
 	site     *cluster
 	halls    []*cluster
+	pl       plan
 	restores bool // clusters are restored from old backups. Those would drop named limits and leavings, so there are none
 }
 
@@ -54,10 +55,10 @@ func hallsCase(pl plan) func(*harness) {
 }
 
 func (s *campus) boot(pl plan) {
-	s.holds, s.restores = pl.hold != "", pl.trouble == "restore"
+	s.pl, s.holds, s.restores = pl, pl.hold != "" || pl.tight || pl.stuck, pl.trouble == "restore"
 	for i, name := range []string{"east", "west", "north"} {
 		var more []string
-		if s.holds && i > 0 {
+		if pl.hold != "" && i > 0 {
 			more = [][]string{{"--when-cut-off", "keep"}, {"--reclaim-after", "20s"}}[i-1]
 		}
 		hardware := []string{"ideal", "inband", "bmc"}[(int(s.seed%3)+i)%3]
@@ -69,6 +70,12 @@ func (s *campus) boot(pl plan) {
 	for _, c := range s.halls {
 		s.site.need("/v1/halls/add", body{"name": hallName(c), "base_w": c.times(leastBase)})
 		s.join(c)
+	}
+	if pl.tight && pl.hold == "" {
+		s.ahead = s.site
+	}
+	if pl.stuck {
+		s.catchStuck()
 	}
 	s.from = now()
 }
@@ -116,7 +123,11 @@ func (s *campus) siteClients(w *crew) {
 }
 
 func (s *campus) hallClients(c *cluster, w *crew) {
-	c.sendLoad(w, c.times(hallLoad))
+	if s.pl.tight {
+		s.tightClients(c, w)
+	} else {
+		c.sendLoad(w, c.times(hallLoad))
+	}
 	c.readStatus(w)
 	if !s.restores {
 		s.addLimits(c, w, c.times(2000), c.times(3300))
@@ -159,8 +170,14 @@ func (s *campus) mayRestore(c *cluster, w *crew, r *rand.Rand) {
 	c.powerCut(c.roots...)
 	sleep(between(r, 0, 8))
 	for _, m := range c.roots {
-		c.wipe(m)
-		c.start(m, "restore", file, "--cap", fmt.Sprint(watts, "W"))
+		if c.wipe(m); c == s.site { // its cap may not fit the backup's bases and loads, so it is set afterwards
+			c.start(m, "restore", file)
+		} else {
+			c.start(m, "restore", file, "--cap", fmt.Sprint(watts, "W"))
+		}
+	}
+	if c == s.site && !c.send("admin", "/v1/cap", body{"cap_w": watts}).saved() {
+		c.setCap(c.times(2600))
 	}
 	if !until(60, func() bool { sleep(0.5); _, err := c.cli("confirm", "--yes", "--no-wait"); return err == nil }) {
 		s.broke("hang", "at t=%.2f %s could not be confirmed, a minute after its restore", s.at(now()), hallName(c))
@@ -202,6 +219,9 @@ func (s *campus) finish() {
 		if !c.rootsReady(30) {
 			s.broke("hang", "the roots of %s were not ready 30 s after the last fault", hallName(c))
 		}
+	}
+	if s.pl.stuck {
+		s.clearStuck()
 	}
 	for _, c := range s.halls {
 		c.setCap(c.times(3300))

@@ -59,7 +59,7 @@ func meterCase(pl plan) func(*harness) {
 		f.addLimits(c, w, c.times(2200), c.times(2700))
 		w.loop(func(r *rand.Rand) { w.rest(between(r, 0.5, 6)); f.moveOther(r) })
 		if pl.trouble != "none" {
-			f.makeTrouble(w, readers)
+			f.makeTrouble(w, c, readers)
 		}
 		w.wg.Wait()
 		c.setCap(c.times(2700))
@@ -88,15 +88,7 @@ func (f *feed) boot(pl plan) (readers []*machine) {
 	f.smu.Lock()
 	f.other, f.onSample = []step{{0, f.most / 3}}, f.integrate
 	f.smu.Unlock()
-	listener, err := net.Listen("tcp", router+":5020")
-	must(err)
-	go func() {
-		for {
-			conn, err := listener.Accept()
-			must(err)
-			go f.serve(conn)
-		}
-	}()
+	mock(5020, f.display)
 	file := c.dir + "/meters.yaml"
 	must(os.WriteFile(file, fmt.Appendf(nil, metersFile, f.most, f.rise, router), 0o600))
 	c.need("/v1/cap", body{"cap_w": c.times(2400)})
@@ -175,14 +167,14 @@ func (f *feed) display() (fault string, watts float32) {
 	return f.fault, f.shown
 }
 
-// serve answers each read of registers over Modbus TCP with the one value.
-func (f *feed) serve(conn net.Conn) {
+// serveModbus answers each read of registers over Modbus TCP with the one value.
+func serveModbus(conn net.Conn, display func() (string, float32)) {
 	defer conn.Close()
 	for request := make([]byte, 12); ; {
 		if _, err := io.ReadFull(conn, request); err != nil {
 			return
 		}
-		fault, watts := f.display()
+		fault, watts := display()
 		answer := binary.BigEndian.AppendUint32(slices.Concat(request[:4], []byte{0, 7}, request[6:8], []byte{4}), math.Float32bits(watts))
 		switch fault {
 		case "silent":
@@ -196,8 +188,7 @@ func (f *feed) serve(conn net.Conn) {
 	}
 }
 
-func (f *feed) makeTrouble(w *crew, readers []*machine) {
-	c := f.cluster
+func (f *feed) makeTrouble(w *crew, c *cluster, readers []*machine) {
 	length := func(r *rand.Rand) float64 { return pick(r, []float64{1, 3, 5, 7, 12, 25}) }
 	if w.rootFaults(25); f.campus == nil {
 		w.managerFaults(25)
@@ -251,12 +242,12 @@ func (f *feed) check() {
 		}
 		most := slices.Max(allowed[g.at(s.at-sec)-1 : min(g.at(s.at)+1, g.n)])
 		if s.watts > most {
-			f.broke("feed", "the second until t=%.2f had a mean of %d W at the meter, against %d W", f.at(s.at), s.watts, most)
+			f.broke("feed", "the second until t=%.2f had a mean of %d W at the meter of %s, against %d W", f.at(s.at), s.watts, hallName(f.cluster), most)
 		}
 		share := float64(s.watts) / float64(most)
 		judged, closest, used = judged+1, max(closest, share), used+share
 		fmt.Fprintf(&record, "%.2f,%d,%d\n", f.at(s.at), s.watts, most)
 	}
-	must(os.WriteFile(f.dir+"/feed.csv", []byte("seconds,mean_w,allowed_w\n"+record.String()), 0o644))
+	must(os.WriteFile(f.dir+"/"+f.cluster.prefix+"feed.csv", []byte("seconds,mean_w,allowed_w\n"+record.String()), 0o644))
 	fmt.Printf("feed: %d seconds, on average at %.1f%% of what is allowed, and at most at %.1f%%\n", judged, 100*used/float64(judged), 100*closest)
 }

@@ -55,6 +55,7 @@ type plan struct {
 	mixed      string                // what runs $PROMISECHECK_OLD: all "roots", or some managers and agents at each start ("others")
 	stuck      bool                  // some devices are quarantined throughout
 	shares     bool                  // jobs that share nodes say what they hold of them
+	tight      bool                  // halls' loads and floors need not fit their bases
 	site       bool                  // the meter is a site's
 	selftest   bool                  // doctor the record, and pass only if the checks notice
 }

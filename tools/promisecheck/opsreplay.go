@@ -121,7 +121,8 @@ func (p *replayer) applyToNodes(a *ask) {
 			p.expect("")
 			break
 		}
-		p.expect(when(p.some(func(s modelNode) bool { return s.floor > a.watts("max_w") }), "under_floors"))
+		wider := p.some(func(s modelNode) bool { return s.max < a.watts("max_w") }) && (p.stuck || p.trouble == "holds") // it may take a later limit's room
+		p.expect(when(p.some(func(s modelNode) bool { return s.floor > a.watts("max_w") }), "under_floors"), cmp.Or(when(wider && strings.Contains(a.Message, "may keep above"), "under_floors"), "-"))
 		p.edit(a.nodes, func(s *modelNode) { s.max = a.watts("max_w") })
 	case "/v1/nodes/move":
 		off := p.some(func(s modelNode) bool { return s.class == "off" })

@@ -17,9 +17,11 @@ import (
 type plant struct {
 	*harness
 	clusters []*cluster
+	parts    []*cluster             // other sets of nodes, whose sums follow the clusters'
 	bmcs     *bmcs                  // nil if the nodes are simulated
 	settle   int64                  // the longest of any device
 	holds    bool                   // nodes keep their settings under faults, so a change binds only once it is called enforced
+	ahead    *cluster               // its limits may start later even so
 	from     int64                  // nothing is judged before this
 	moments  []moment               // guarded by smu
 	onSample func(now moment)       // if set, it sees each moment, under smu
@@ -135,12 +137,15 @@ func (p *plant) readDevices() (t int64, all []sums) {
 			changed = d.refresh() || changed
 		}
 	}
-	for _, c := range p.clusters {
+	for _, c := range slices.Concat(p.clusters, p.parts) {
 		var s sums
 		for _, d := range p.devices[c.first:][:c.count] {
-			bound := d.bound(t)
+			setting, bound := d.cur.at(t), d.bound(t)
+			if d.stuck {
+				setting, bound = maxW, maxW
+			}
 			d.lastSeen, d.writes = t, nil
-			s.settings, s.bounds, s.draw = s.settings+d.cur.at(t), s.bounds+bound, s.draw+min(bound, d.rack.demand(t))
+			s.settings, s.bounds, s.draw = s.settings+setting, s.bounds+bound, s.draw+min(bound, d.rack.demand(t))
 		}
 		all = append(all, s)
 	}
@@ -179,7 +184,7 @@ func (p *plant) addLimits(c *cluster, w *crew, least, most int64) {
 	w.loop(func(r *rand.Rand) {
 		w.rest(between(r, 5, 25))
 		lead := pick(r, []float64{-1, 2, 10.3, 10.3, 14})
-		if p.holds {
+		if p.holds && c != p.ahead {
 			lead = -1
 		}
 		c.send("admin", "/v1/limits/add", limitBody(fmt.Sprint("l", r.Int31()), least+r.Int63n(most-least), lead, 8+r.Intn(14)+int(2*p.settle/sec)))
@@ -232,7 +237,7 @@ func (p *plant) ceiling(g *grid, c *cluster, lag int64) []int64 {
 			continue
 		}
 		from, until := p.uptime(a.Body["from"].(time.Time)), p.uptime(a.Body["until"].(time.Time))
-		if a.Got+10*sec > from {
+		if a.Got+10*sec > from || p.holds {
 			from = max(from, p.ruleOf(a, 0).deadline(lag))
 		}
 		for i := g.at(from); i < g.at(until); i++ {
@@ -336,7 +341,7 @@ func (p *plant) askOutcomes() {
 		for _, a := range c.asks {
 			if a.saved() && c.outcome(a, limit) == (progress{}) {
 				limit = 1
-				p.broke("C9", "%s%s %s %.200v (revision %d) has no outcome at the end", c.prefix, a.Tag, a.Path, a.Body, a.Revision)
+				p.broke("C9", "%s%s %s %.200s (revision %d) has no outcome at the end", c.prefix, a.Tag, a.Path, fmt.Sprint(a.Body), a.Revision)
 			}
 		}
 	}

@@ -35,6 +35,7 @@ type device struct {
 	rack       *machine
 	twin       bool // a second machine under one name: only its headroom is counted
 	off        bool // its machine is powered off, so it counts for nothing
+	stuck      bool // it is quarantined, so the cases of halls count it at its highest setting
 	mem        []byte
 	flips      int64
 	cur        write
