@@ -101,18 +101,18 @@ func mock(port int, display func() (string, float32)) string {
 func (s *pdus) boot() (readers []*machine) {
 	c := s.addSimulated("building", 6, 3100, []string{"inband", "ideal", "bmc"}[s.seed%3])
 	s.cluster = c
-	file := "circuits:\n"
+	file := []byte("circuits:\n")
 	for k, m := range c.racks {
 		rack := &cluster{ops: &ops{harness: &harness{prefix: fmt.Sprint("rack", k, "-"), firstCap: rackLimit * plantRack}}, index: 1 + k, first: k * plantRack, count: plantRack}
 		s.racks = append(s.racks, rack)
 		c.need("/v1/circuits/import", body{"circuits": []body{{"name": hallName(rack), "nodes": m.nodes, "limit_w": rack.firstCap}}})
-		if file += "  - name: " + hallName(rack) + "\n"; k >= 2 {
+		if file = fmt.Appendf(file, "  - name: %s\n", hallName(rack)); k >= 2 {
 			f := &feed{plant: s.plant, cluster: rack, most: rack.times(rackOther), rise: rack.times(40)}
 			f.other, s.meters = []step{{0, f.most / 3}}, append(s.meters, f)
-			file += fmt.Sprintf(circuitMeter, f.most, f.rise, mock(5020+k, f.display))
+			file = fmt.Appendf(file, circuitMeter, f.most, f.rise, mock(5020+k, f.display))
 		}
 		if k < 4 {
-			file += fmt.Sprintf(circuitFeeds, rack.times(rackAlone), mock(5030+k, s.volts(k, 0)), mock(5040+k, s.volts(k, 1)))
+			file = fmt.Appendf(file, circuitFeeds, rack.times(rackAlone), mock(5030+k, s.volts(k, 0)), mock(5040+k, s.volts(k, 1)))
 		}
 	}
 	s.parts, s.onSample = s.racks, func(m moment) {
@@ -122,7 +122,7 @@ func (s *pdus) boot() (readers []*machine) {
 	}
 	go s.sampleForEver()
 	sleep(3)
-	must(os.WriteFile(c.dir+"/meters.yaml", []byte(file), 0o600))
+	must(os.WriteFile(c.dir+"/meters.yaml", []byte(string(file)), 0o600))
 	for i := range 2 {
 		m := c.newMachine("reader", i)
 		m.args = []string{"meter", "run", "--file", c.dir + "/meters.yaml"}
