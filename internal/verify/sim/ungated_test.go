@@ -106,3 +106,36 @@ func TestChangesOfTheRosterHideNoUngatedNodesSilence(t *testing.T) {
 		t.Error("it does not count as booting")
 	}
 }
+
+func TestRoomIsMadeForAnUngatedNodeAsSoonAsItFallsSilent(t *testing.T) {
+	for _, device := range []string{"ideal", "inband", "gpu"} {
+		t.Run(device, func(t *testing.T) {
+			const limit = 4*lowest + 3000
+			sheet, _ := datasheet.Named(device)
+			s := newScriptOn(t, sheet, 3, limit-4*lowest)
+			n := s.node(1)
+			n.ungated = true
+			s.restart(n.self())
+			s.setDemand(n, lowest)
+			s.wait(20 * time.Second)
+			others := func() power.Watts { return s.node(2).limit() + s.node(3).limit() + s.node(4).limit() }
+			before := others()
+			resume := s.isolate(n.self())
+			if s.wait(1500 * time.Millisecond); highest+others() > limit {
+				t.Fatalf("its pods would pass the cap: %s", s.potentials())
+			}
+			for range 100 {
+				if s.wait(100 * time.Millisecond); highest+others() > limit {
+					t.Fatalf("the room has not lasted: %s", s.potentials())
+				}
+			}
+			if others() < limit-highest-100 {
+				t.Errorf("it counts twice: %s", s.potentials())
+			}
+			resume()
+			if s.wait(20 * time.Second); others() < before-100 {
+				t.Errorf("the others have not got %v back: %s", before, s.potentials())
+			}
+		})
+	}
+}
