@@ -89,7 +89,7 @@ func Open(config Config) (*Rack, error) {
 	r.stop = func() {
 		stop()
 		for _, c := range clients {
-			c.Close()
+			c.CloseIdle()
 		}
 	}
 	for _, d := range drivers {

@@ -355,7 +355,7 @@ func TestWaitingCallsDoNotSendARefusedPassword(t *testing.T) {
 	simulate(t, func(s *simulation) {
 		s.target.Access.Basic = true
 		client := bmc.NewClient(s.target.Access, "")
-		defer client.Close()
+		defer client.CloseIdle()
 		read := func() { _, _ = client.Get(s.Context(), "/redfish/v1/Systems/Node", new(struct{})) }
 		read()
 		s.change(func() { s.password, s.systemTakes = "another", time.Second })

@@ -149,5 +149,5 @@
 - [A sensor's noise, or a load that swept twice, passed a stuck device](noise-passes-a-stuck-device.md)
 - [A busy part that missed one step was taken for idle](busy-part-is-taken-for-idle.md)
 - [A quarantine's reserve was confirmed by an offer that was never sent](reserve-confirmed-by-an-unsent-offer.md)
-- [A BMC that was slow to refuse got a wrong password again and again](slow-refusals-lock-an-account.md)
+- [A BMC that was slow to refuse got a wrong password again and again (open)](slow-refusals-lock-an-account.md)
 - [A failed sensor keeps a raise of a BMC node's floor pending (open)](failed-sensor-keeps-a-raise-pending.md)

@@ -11,6 +11,6 @@
 **Undone.** Counting the second refusal too kept the total at two. But an independent test, by a model, then had a shared BMC refuse for 2 s. That used up both tries, so no lowering reached its nodes until an operator touched the password's file. That was worse than the bug.
 Sending every call alone would let one slow read hold up the cuts of all of that BMC's nodes.
 
-**Still open.** A changed password can be sent three times (`changed-password-is-sent-three-times`). Sessions do not have that problem.
+**Still open.** A changed password can be sent three times (`changed-password-is-sent-three-times`). A BMC that is [slow to refuse](slow-refusals-lock-an-account.md) gets it again and again. Sessions have neither problem.
 
 **Tests.** `TestASharedBMCThatRefusesForAWhileIsTriedAgain`; script `brief-refusal-ends-a-shared-bmcs-logins`.

@@ -1,4 +1,4 @@
-# A BMC that was slow to refuse got a wrong password again and again
+# A BMC that was slow to refuse got a wrong password again and again (open)
 
 **Found by** an independent test of Redfish, by a model.
 
@@ -6,10 +6,10 @@
 
 **Cause.** A read was cut off after 4 s, so its refusal looked like silence.
 
-**Fix.** A read that has gone out with a password runs on for up to 15 s, though its caller returns in time, and its answer counts. A write is still cut off, since it must not land late.
+**Attempt.** In the commit "Wait for a BMC's slow refusal of a password, and count a cut as missed once no write has landed in time", a read that had gone out with a password ran on for 15 s, and its answer counted. The script passed.
 
-**Cost.** With `auth: basic`, a read that is lost holds a connection for 15 s in place of 4 s, and all calls wait for it if none has lately got through.
+**Undone.** An independent test, by a model, let the reads of one node of four hang. Those then took both of the BMC's connections, and no cut reached its neighbours: 12.4 kW was drawn under 9 kW for 92 s (`hung-blade-starves-its-neighbours`). That was worse than the bug.
 
-**Still open.** A BMC that takes longer than that, and [the third password](basic-auth-sends-a-third-password.md).
+A read that hangs and a refusal that is slow look alike until one of them ends. Ending a read as soon as a later one gets through would help with one hung node, but two can take both connections before that.
 
-**Tests.** `TestARefusalCountsThoughItComesAfterItsCallWasGivenUp`; script `slow-refusals-lock-a-bmcs-account`.
+**Test.** Script `slow-refusals-lock-a-bmcs-account`, which is expected to fail.

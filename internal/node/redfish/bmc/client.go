@@ -53,9 +53,6 @@ type Client struct {
 	login  login
 
 	calls, leisurely turns // see attempt and getAtLeisure
-
-	open     context.Context // of the reads that outlast their callers
-	endReads context.CancelFunc
 }
 
 // turns lets only so many goroutines go on at once.
@@ -90,7 +87,6 @@ func NewClient(access Access, loginFile string) *Client {
 	}
 	c := &Client{access: access, http: &http.Client{Transport: bounded{transport}, CheckRedirect: stayHere}}
 	c.calls, c.leisurely = make(turns, maxConnections), make(turns, maxConnections-1)
-	c.open, c.endReads = context.WithCancel(context.Background())
 	c.login.load(loginFile)
 	return c
 }
@@ -167,26 +163,19 @@ func (c *Client) Get(ctx context.Context, path string, into any) (etag string, e
 	if !strings.HasPrefix(path, "/redfish/") { // appended to the BMC's address, anything else could name another host
 		return "", fmt.Errorf("the link %.80q leads out of the BMC's Redfish service", path)
 	}
-	var header http.Header
-	var body bytes.Buffer
-	err = c.authorized(ctx, call{onlyReads: true, send: func(api *gofish.APIClient, headers map[string]string) error {
+	err = c.authorized(ctx, func(api *gofish.APIClient, headers map[string]string) error {
 		response, err := api.GetWithHeaders(path, headers)
 		if err != nil {
 			return explain(err)
 		}
 		defer response.Body.Close()
-		header = response.Header
-		body.Grow(int(min(max(response.ContentLength, 0), maxBody)) + bytes.MinRead)
-		_, err = body.ReadFrom(response.Body)
-		return explain(err)
-	}})
-	if err == nil {
-		err = decode(body.Bytes(), into)
-	}
+		etag = response.Header.Get("ETag")
+		return decode(response, into)
+	})
 	if err != nil {
 		return "", fmt.Errorf("%s: %w", text.Printable(path), err)
 	}
-	return header.Get("ETag"), nil
+	return etag, nil
 }
 
 // getAtLeisure is Get for a resource that nothing urgent waits for, and that may be slow. One connection stays free for the limits.
@@ -201,8 +190,13 @@ func (c *Client) getAtLeisure(ctx context.Context, path string, into any) error 
 	return err
 }
 
-func decode(body []byte, into any) error {
-	err := json.Unmarshal(body, into)
+func decode(response *http.Response, into any) error {
+	var body bytes.Buffer
+	body.Grow(int(min(max(response.ContentLength, 0), maxBody)) + bytes.MinRead)
+	if _, err := body.ReadFrom(response.Body); err != nil {
+		return explain(err)
+	}
+	err := json.Unmarshal(body.Bytes(), into)
 	if mistyped, ok := errors.AsType[*json.UnmarshalTypeError](err); ok && mistyped.Field != "" {
 		return nil // that field stays empty, as if it were missing
 	} else if err != nil {
@@ -223,7 +217,7 @@ const (
 
 // patch sends one PATCH. The HTTP client never repeats it once any of it has gone out.
 func (c *Client) patch(ctx context.Context, path string, body any, ifMatch string) (fate Fate, err error) {
-	err = c.authorized(ctx, call{send: func(api *gofish.APIClient, headers map[string]string) error {
+	err = c.authorized(ctx, func(api *gofish.APIClient, headers map[string]string) error {
 		var connected atomic.Bool
 		traced := httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { connected.Store(true) }})
 		if ifMatch != "" {
@@ -240,6 +234,6 @@ func (c *Client) patch(ctx context.Context, path string, body any, ifMatch strin
 			fate = Unknown
 		}
 		return err
-	}})
+	})
 	return fate, err
 }

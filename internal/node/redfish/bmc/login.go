@@ -8,11 +8,9 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"net/http/httptrace"
 	"os"
 	"regexp"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"github.com/stmcginnis/gofish"
@@ -27,8 +25,6 @@ const (
 	refusalGap  = time.Minute
 	// loginGap spaces logins. Each that gets no answer may have used up one of the BMC's few sessions.
 	loginGap = 5 * time.Second
-	// slowRefusal is how long a BMC may take to refuse a password. With more, a read that is lost would hold up the cuts behind it for longer.
-	slowRefusal = 15 * time.Second
 )
 
 // login is a client's credentials. They change only under its lock.
@@ -87,14 +83,8 @@ func ReadPassword(path string) (string, error) {
 	return password, nil
 }
 
-// call is one request. It may run on after its caller has given up, if it only reads; see outlast.
-type call struct {
-	send      func(api *gofish.APIClient, headers map[string]string) error
-	onlyReads bool
-}
-
 // authorized makes a call with credentials, and once more with new ones if the session has ended.
-func (c *Client) authorized(ctx context.Context, call call) error {
+func (c *Client) authorized(ctx context.Context, call func(api *gofish.APIClient, headers map[string]string) error) error {
 	err := c.attempt(ctx, call)
 	if errors.Is(err, errSessionEnded) {
 		err = c.attempt(ctx, call)
@@ -106,65 +96,30 @@ var errSessionEnded = errors.New("the session has ended")
 
 // attempt keeps the lock through the first call with new credentials, or each node behind the BMC would try a wrong password.
 // For the same reason, it takes them only once a connection is free, and sends a password alone to a BMC that may be booting.
-func (c *Client) attempt(ctx context.Context, call call) error {
+func (c *Client) attempt(ctx context.Context, call func(*gofish.APIClient, map[string]string) error) error {
 	l := &c.login
-	if err := c.calls.take(ctx); err != nil {
-		return err
+	for _, t := range []turns{c.calls, l.lock} {
+		if err := t.take(ctx); err != nil {
+			return err
+		}
+		defer t.end()
 	}
-	if err := l.lock.take(ctx); err != nil {
-		c.calls.end()
-		return err
-	}
-	release := func() { l.lock.end(); c.calls.end() }
 	if err := c.logIn(ctx); err != nil {
-		release()
 		return err
 	}
 	api, header, sent := l.api, l.header, credentials{l.value, l.proven}
-	hasPassword := l.kept.Token == ""
-	alone := !sent.proven || hasPassword && time.Since(l.passed) > loginGap
+	alone := !sent.proven || l.kept.Token == "" && time.Since(l.passed) > loginGap
 	if !alone {
-		l.lock.end()
+		<-l.lock
 	}
-	finish := func(ctx context.Context) error {
-		defer release()
-		err := call.send(api.WithContext(ctx), map[string]string{header: sent.value})
-		if !alone {
-			l.lock <- struct{}{}
-		}
-		if err == nil {
-			l.passed = time.Now()
-		}
-		return c.judgeAnswer(ctx, sent, err)
+	err := call(api.WithContext(ctx), map[string]string{header: sent.value})
+	if !alone {
+		l.lock <- struct{}{}
 	}
-	if hasPassword && call.onlyReads {
-		return c.outlast(ctx, finish)
+	if err == nil {
+		l.passed = time.Now()
 	}
-	return finish(ctx)
-}
-
-// outlast lets a request that has gone out run for slowRefusal, though its caller returns in time. Some BMCs
-// delay each refusal. One that is not waited for looks like silence, and the password would be sent again and again.
-func (c *Client) outlast(caller context.Context, finish func(context.Context) error) error {
-	var sent atomic.Bool
-	ctx, cancel := context.WithCancel(c.open)
-	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{WroteHeaders: func() { sent.Store(true) }})
-	began, result := time.Now(), make(chan error, 1)
-	go func() {
-		defer cancel()
-		result <- finish(ctx)
-	}()
-	select {
-	case err := <-result:
-		return err
-	case <-caller.Done():
-	}
-	if left := slowRefusal - time.Since(began); left > 0 && sent.Load() && errors.Is(caller.Err(), context.DeadlineExceeded) {
-		time.AfterFunc(left, cancel)
-	} else {
-		cancel()
-	}
-	return explain(caller.Err())
+	return c.judgeAnswer(ctx, sent, err)
 }
 
 // credentials are those that a call went out with. Another may have changed the login's since.
@@ -306,21 +261,13 @@ func withoutPassword(err error, password string) error {
 	return err
 }
 
-// Close ends the connections, and leaves the session to the next run.
-func (c *Client) Close() {
-	c.endReads()
-	c.http.CloseIdleConnections()
-}
+// CloseIdle ends the connections that are not in use.
+func (c *Client) CloseIdle() { c.http.CloseIdleConnections() }
 
 // LogOut ends the session. No call may be under way.
 func (c *Client) LogOut() {
-	c.endReads()
-	for range maxConnections { // until those have ended
-		c.calls <- struct{}{}
-		defer c.calls.end()
-	}
 	c.endSession(context.Background())
-	c.Close()
+	c.CloseIdle()
 }
 
 // endSession frees one of the BMC's few sessions. If that fails, it expires.

@@ -63,7 +63,7 @@ func TestASharedBMCThatRefusesForAWhileIsTriedAgain(t *testing.T) {
 				t.Fatal(err)
 			}
 			client := NewClient(Access{URL: "http://bmc", User: "u", PasswordFile: file, Basic: true, Dial: listener.dial}, "")
-			defer client.Close()
+			defer client.CloseIdle()
 			get := func() error {
 				_, err := client.Get(t.Context(), "/redfish/v1/Systems", new(struct{}))
 				return err
@@ -111,39 +111,4 @@ func TestAPasswordThatABMCQuotesIsNotPassedOn(t *testing.T) {
 			t.Errorf("%s gives %v", answer, err)
 		}
 	}
-}
-
-func TestARefusalCountsThoughItComesAfterItsCallWasGivenUp(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var refusals atomic.Int64
-		listener := make(pipes)
-		server := &http.Server{ReadHeaderTimeout: time.Hour, Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			if r.Header.Get("Authorization") != "" {
-				refusals.Add(1)
-				time.Sleep(10 * time.Second)
-				w.WriteHeader(http.StatusUnauthorized)
-			}
-			_, _ = w.Write([]byte("{}"))
-		})}
-		go func() { _ = server.Serve(listener) }()
-		defer server.Close()
-		file := filepath.Join(t.TempDir(), "password")
-		if err := os.WriteFile(file, []byte("secret"), 0o600); err != nil {
-			t.Fatal(err)
-		}
-		client := NewClient(Access{URL: "http://bmc", User: "u", PasswordFile: file, Basic: true, Dial: listener.dial}, "")
-		defer client.Close()
-		for range 100 {
-			ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
-			began := time.Now()
-			if _, err := client.Get(ctx, "/redfish/v1/Systems", new(struct{})); err == nil || time.Since(began) > 4*time.Second {
-				t.Fatalf("after %v: %v", time.Since(began), err)
-			}
-			cancel()
-			time.Sleep(2 * time.Second)
-		}
-		if refusals.Load() != maxRefusals {
-			t.Errorf("the password was sent %d times", refusals.Load())
-		}
-	})
 }
