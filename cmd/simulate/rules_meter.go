@@ -11,6 +11,7 @@ var meterRules = []rule{
 	{"a scrape may fall into a brief dip", "operator/meter/estimate.go", "low-lacking(m.cluster.touching(near))/briefest.Seconds()", "low"},
 	{"a meter under its own nodes is wrong", "operator/meter/undernodes.go", "most >= m.atLeast(low-blurred)", "most >= 0.9*(low-blurred)"},
 	{"a meter that was under its nodes stays wrong", "operator/meter/undernodes.go", "m.caught != nil && !m.isMended(b.ended.to)", "false"},
+	{"a reader doubts a meter that another has caught", "operator/meter/catches.go", "case m.caught == nil && !word.Mended:", "case false:"},
 	{"the last reading lowers no bound", "operator/meter/windows.go", "!math.IsInf(m.before, 1)", "false"},
 	{"a window allows for the swing in it", "operator/meter/windows.go", "slices.Max(means[:]) + m.misplaced(&w)", "slices.Max(means[:])"},
 	{"a window allows for what sensors leave out", "operator/meter/windows.go", " + m.unseen(w)", ""},

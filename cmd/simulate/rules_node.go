@@ -28,6 +28,8 @@ var nodeRules = []rule{
 	{"a reading in a short dip confirms no cut", "node/agent/meter.go", "max(drawn, m.dips.drawnBefore())", "max(drawn, 0)"},
 	{"a draw that stays near its limit follows no step", "node/proof/proof.go", "stepped && !r.follows(p.held, whole)", "false"},
 	{"one step passes no test", "node/proof/proof.go", "p.rose && p.fell", "p.rose || p.fell"},
+	{"noise follows no step", "node/proof/proof.go", "max(float64(to.Limit-from.Limit)/2, noise)", "float64(to.Limit-from.Limit)/2"},
+	{"a draw that is out of proportion follows no step", "node/proof/proof.go", " && inProportion", " && (inProportion || true)"},
 	{"a watched node passes no test", "node/agent/meter.go", "m.sheet.Mode == datasheet.Watch || m.unlimited", "m.unlimited"},
 	{"a sound part ends no quarantine for another", "node/agent/conduct.go", "partly && c.untested && !c.blame.named", "false"},
 	{"one reading within its bound clears no overdraw", "node/agent/conduct.go", "at.Sub(c.obedient) >= probation+c.extension", "true"},

@@ -43,6 +43,8 @@ var rootRules = []rule{
 	{"a quarantine's reserve is not lent before its manager has it", "root/shares.go", "max(watts, n.Reserve())", "watts"},
 	{"an offer with a quarantine's reserve waits for its roster", "root/state/reserves.go", "e.Wired = e.Roster", ""},
 	{"no line is raised into another's reserve", "root/offers/reserves.go", "n.account.SetAside(r.aside)", ""},
+	{"only an offer that was sent confirms a reserve", "root/offers/reserves.go", "r.holding > n.account.Sent()", "r.holding > n.Held()"},
+	{"an offer with no room for a reserve frees nothing", "root/offers/enclave.go", "if n.leavesOutReserve(s) {", "if false {"},
 	{"a reserve that leaves an enclave comes off its offer", "root/state/reserves.go", "l.Offer = max(l.Offer-watts, 0)", "_ = l"},
 	{"a reserve is in no lease that has lapsed", "root/state/reserves.go", "s.setKept(n, 0)", ""},
 	{"no node rises into a reserve that the roots have taken over", "manager/quarantine.go", "n.enclave.reserveReturned = now", ""},
