@@ -1,7 +1,7 @@
 #!/bin/bash
 # Four busy nodes are enforced behind one BMC, with `auth: basic`. Reads of n1's limit hang, as for a blade whose own controller is stuck. The cap is then lowered to what the other three can pay.
-# Right (redfish.md): n1's setting stays counted, the other three are cut, and the draw fits within 30 s. bdfb688b5 is right.
-# Wrong: each read of n1 that was given up keeps one of the BMC's two connections for 15 s, so n1 alone takes both. CONTROL=1 uses sessions.
+# Right (redfish.md): n1's setting stays counted, the other three are cut, and the draw fits within 30 s.
+# Wrong: each read of n1 that was given up keeps one of the BMC's two connections, so n1 alone takes both. CONTROL=1 uses sessions.
 # shellcheck source=/dev/null
 . "$(dirname "$0")/../lib/lib.sh"; . "$(dirname "$0")/bmclib.sh"
 bmcs control 4 4; [ -n "${CONTROL:-}" ] || echo 'auth: basic' >>"$D/redfish.yaml"
