@@ -27,8 +27,9 @@ import (
 // lateCaches is how long after the doubt's end a cache with no proof can bring it back. It covers the boot of a whole machine in stages.
 const lateCaches = 30 * time.Minute
 
-// patience is how long managers and agents are heard in vain before a leader gives up on caches. Those that run are heard by then.
-const patience = 3 * time.Second
+// patience is how long managers and agents are heard in vain before a leader gives up on caches.
+// An agent that has no manager announces itself at least every 4 s, so it has two chances.
+const patience = 9 * time.Second
 
 // reboot is what one process of a root knows of that.
 type reboot struct {

@@ -201,7 +201,10 @@ func TestRootsInDoubtTakeAManagerToCutNodesThatKeepTheirSettings(t *testing.T) {
 		if d.wait(2 * patience); d.takesNewManager() {
 			t.Fatal("a manager was taken at once, though another may be about to show its cache")
 		}
-		if d.wait(patience); d.takesNewManager() != keeps {
+		if d.wait(8 * time.Second); d.takesNewManager() {
+			t.Fatal("a manager was taken before a running agent had two chances to be heard")
+		}
+		if d.wait(time.Second); d.takesNewManager() != keeps {
 			t.Fatalf("with nodes that keep their settings (%v), the managers are %v", keeps, d.View(d.now).Managers)
 		}
 		followed := *fresh
