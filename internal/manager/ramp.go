@@ -90,6 +90,7 @@ func (e *enclave) setRampRate(now clock.Time, rate power.Rate) {
 		}
 	}
 	e.ramp.rate = rate
+	e.findJobFalls()
 	e.listAll()
 }
 
