@@ -164,7 +164,7 @@ inline void Enclave::regroup(int now) {
 				n->lastJob = seconds(now - n->began), n->prior = n->want.is;
 			else
 				n->prior = max(n->prior, n->last.draw.is);
-			if (!device.kind->slow || now - n->began > 30000)
+			if (!device.kind->slow || now - n->began > 60000)
 				n->lastJob = 0, n->memory = {};
 			n->began = now, n->peak = 0, j.stirred = before->stirred = true;
 			moved.push_back(n);

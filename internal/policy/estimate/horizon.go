@@ -5,7 +5,7 @@ import "wattlease/internal/base/clock"
 // Lessons last about a minute, and real jobs for hours. So the networks are shown nothing that only a longer lesson could have taught.
 
 // longestRecalled is the longest job that a node on a slow device remembers. That pays only in a stream of short jobs.
-const longestRecalled = 30
+const longestRecalled = 60
 
 // within cuts some seconds, before or after the present, to what the device's lessons often had.
 func (d *device) within(seconds float32) float32 { return clamp(seconds, -d.horizon, d.horizon) }
