@@ -13,12 +13,8 @@ import (
 // The nodes of a parallel job wait for each other in turn. A node that was held where it waited would make all the others wait,
 // and those would be held in their turn, down to their floors. So under a ramp a node has dipped only if its job has.
 
-const (
-	// A job's fall is a dip if it would show in a mean over blurredOver, as the slower sensors give. A wait at a barrier is too brief for that.
-	blurredOver = time.Second
-	// For dippingFor after a dip, each node's fall counts by itself. A job that is held near its dips shows too little of the next.
-	dippingFor = 15 * time.Second
-)
+// A job's fall is a dip if it would show in a mean over blurredOver, as the slower sensors give. A wait at a barrier is too brief for that.
+const blurredOver = time.Second
 
 // jobFall follows the draw of one job's nodes in an enclave.
 type jobFall struct {
@@ -32,7 +28,17 @@ type depth struct {
 	by        float64 // how far the nodes have lately fallen, beyond their rises and their cuts
 	lacked    float64 // that, times how long they have been so low, as a part of blurredOver
 	at        clock.Time
-	dipsUntil clock.Time
+	dipsUntil clock.Time // until then each fall counts, since a job that is held near its dips shows too little of the next
+}
+
+func (j *jobFall) isDown() bool { return wire.Fell(power.Watts(j.by), j.span) }
+
+// beforeUnnotedFall returns what the node drew, while its job may be beginning a dip. The ramp would otherwise follow its want down, and then lose those watts again.
+func (n *member) beforeUnnotedFall() power.Watts {
+	if t := &n.trough; t.fellFrom != 0 && t.job.isDown() {
+		return min(t.fellFrom, n.Floor+n.lease.Offer())
+	}
+	return 0
 }
 
 // findJobFalls must follow each change of the roster or the rate. A node with no job has one to itself.
@@ -63,7 +69,7 @@ func (n *member) followJobFall(now clock.Time, level power.Watts, fell bool) {
 	j.lacked += j.by * since / float64(blurredOver)
 	j.by, j.at = j.by*math.Exp(-since/float64(n.measuring())), now
 	n.noteJobsDip(now)
-	if j.by = max(j.by+float64(drawn-level), 0); !wire.Fell(power.Watts(j.by), j.span) {
+	if j.by = max(j.by+float64(drawn-level), 0); !j.isDown() {
 		j.lacked = 0
 	}
 	switch t.drawn = level; {
@@ -82,7 +88,7 @@ func (n *member) noteJobsDip(now clock.Time) {
 	j := n.trough.job
 	window := cmp.Or(n.Timing.Window, blurredOver) // a reading of an instant may be of a fall of any length
 	if blurred := j.lacked + j.by*float64(window)/float64(blurredOver); wire.Fell(power.Watts(min(j.by, blurred)), j.span) {
-		j.dipsUntil = now.Add(dippingFor)
+		j.dipsUntil = now.Add(swingMemory)
 	}
 	if now < j.dipsUntil || n.enclave.ramp.band > 0 {
 		for _, m := range j.fallen {

@@ -169,7 +169,7 @@ func (n *member) underRamp(now clock.Time, need allocate.Need) allocate.Need {
 	if !n.enclave.ramped() {
 		return need
 	}
-	if drawn := n.lastDrawn() - n.Floor; drawn-need.Want > n.Range.Span()/32 {
+	if drawn := max(n.lastDrawn(), n.beforeUnnotedFall()) - n.Floor; drawn-need.Want > n.Range.Span()/32 {
 		need.Want = drawn
 	}
 	need.Want, need.Peak = min(need.Want, n.regained(now)+n.enclave.ramp.band-n.Floor), need.Want

@@ -11,7 +11,7 @@
 **A second cause.** On `inband` such a job sank to 1.45 kW within 10 s, under 0.6.0 too (`ramp-wears-a-job-on-quick-devices-down`). In the simulator it did so on every device.
 A node's wait at a barrier passed for a dip, and the node was held there. That made all the others wait, and so they were held too.
 
-**Fix.** A node's fall counts only once the mean of its job's nodes in the enclave has fallen, by as much as a sensor with a window of a second would show. For 15 s after such a dip, and under a band, each fall counts as before.
+**Fix.** A node's fall counts only once the mean of its job's nodes in the enclave has fallen, by as much as a sensor with a window of a second would show. For five minutes after such a dip, and under a band, each fall counts as before.
 These are simulated draws of the script's machine after 40 s, in kW. It wants 160, and draws 122 with the job held where it waits.
 
 | | `inband`, barriers every 0.2 s | `bmc`, every 2 s | `gpu`, every 2 s | Steepest rise of a job with brief dips on `bmc`, of 30 allowed |
