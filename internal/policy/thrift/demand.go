@@ -12,22 +12,26 @@ const (
 	knownFrom, knownWidth     = 0.45, 0.7
 	// In a beat, known goes knownRise of the way up while the job is free, and knownDrop of the way down while it is all but wholly held.
 	// It also fades, so that a parallel job that hides its hunger in waits is tried again.
-	knownRise, knownDrop, knownFade, wholly = 0.25, 0.14, 0.008, 0.87
+	knownRise, knownDrop, knownFade, wholly = 0.25, 0.17, 0.008, 0.87
 	// A job of which only some nodes outgrow a known need most likely does so by little, so its guess is knownDoubt shorter.
 	knownDoubt = 0.7
 	// In a beat, high goes so far up to a guess, or down to a reading. It falls as quickly as it rises if the job is clearly free, so that one cut will do.
 	highRise, highFall = 0.95, 0.6
+	// What a job has drawn before counts so much less with each beat.
+	formerFade = 0.001
 	// A job that draws so much less than it did when it was hungry is in a dip, which says nothing of high. No dip is longer than longestDip beats.
-	dipDepth, longestDip = 0.07, 12
+	dipDepth, longestDip = 0.02, 12
 
 	// A rise or a fall is lasting after so many beats. Less chases phases that are over before the watts land, and more is too late for `reuse`.
 	lastingRise, lastingFall = 5, 6
+	// A fall of over deepFall has lastingDeep beats. It is often a checkpoint, and a cut that lands as that ends costs the job two writes and a lap.
+	deepFall, lastingDeep = 0.2, 8
 	// A job whose need varies, and has fallen, by over varies will most likely fall again, so it gets risenShort less than a rise calls for. `reuse` allows a job that.
 	varies, risenShort = 0.05, 0.15
 	// So many samples are remembered. Each counts fade less than the next, and what was expected of the job counts as beforeBeats.
 	remembered, fade, beforeBeats = 48, 0.05, 2.5
 	// These are the bands of quantiles that a job often reaches, and seldom passes.
-	oftenFrom, oftenWidth, seldomFrom = 0.12, 0.5, 0.55
+	oftenFrom, oftenWidth, seldomFrom = 0.12, 0.5, 0.65
 )
 
 // sample is what one beat showed of a job's demand.
@@ -44,6 +48,7 @@ type demand struct {
 	known    float32  // how far that is no guess, from 0 to 1
 	hungryAt float32  // its draw when it last was hungry; 0 if that is over longestDip ago
 	sated    int      // the beats since
+	former   float32  // the highest level that two samples in a row have had, which fades. No guess is lower, as after a long dip
 	drift    drift
 }
 
@@ -55,8 +60,10 @@ func (d *demand) note(v *view, margin, step float32) {
 	}
 	all := ramp(v.held, wholly, 1-wholly)
 	step *= 1 - knownDoubt*d.known*(1-all)
+	d.former = max(d.former-formerFade, min(s.level, d.newest().level))
+	step = max(step, (d.former-v.bound)*toward(1, all, d.known))
 	s.level += d.drift.ahead(v) * is(s.hunger < 0.5)
-	guess, dips := max(s.level, toward(s.level, v.bound+step, s.hunger)), v.draw < d.hungryAt-dipDepth
+	guess, dips := max(s.level, toward(s.level, v.bound+step, s.hunger)), d.isDip(v)
 	switch {
 	case v.straggles(): // the others may only be waiting for that node
 		s.hunger, d.high = 1, max(d.high, s.level, (v.bound+step)*(1-d.known))
@@ -73,6 +80,8 @@ func (d *demand) note(v *view, margin, step float32) {
 	}
 	d.add(s)
 }
+
+func (d *demand) isDip(v *view) bool { return v.draw < d.hungryAt-dipDepth }
 
 // noteHunger keeps what it takes to know a dip.
 func (d *demand) noteHunger(v *view, hungry bool) {
@@ -92,6 +101,14 @@ func (d *demand) show(need float32) {
 	d.add(sample{level: need})
 }
 
+// newest returns the last sample, which is zero if there is none.
+func (d *demand) newest() sample {
+	if len(d.samples) == 0 {
+		return sample{}
+	}
+	return d.samples[len(d.samples)-1]
+}
+
 func (d *demand) add(s sample) {
 	if len(d.samples) == remembered {
 		d.samples = slices.Delete(d.samples, 0, 1)
@@ -107,6 +124,9 @@ func (d *demand) need(s sample) float32 { return toward(s.level, max(s.level, d.
 func (d *demand) aim(equal, has float32, announced bool) float32 {
 	risen, _ := d.lately(lastingRise, d.before)
 	_, fallen := d.lately(lastingFall, min(d.before, has))
+	if _, longer := d.lately(lastingDeep, 0); announced && len(d.samples) > lastingDeep && longer > fallen+deepFall {
+		fallen = longer
+	}
 	often, seldom := d.quantiles()
 	varied := seldom - often
 	if announced {

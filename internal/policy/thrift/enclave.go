@@ -93,7 +93,7 @@ func (e *Enclave) join(now clock.Time, n *Node, j *job) {
 	if n.job != nil { // a node that is new here has most likely been in its job for long
 		n.joined = now
 	}
-	n.job, n.reading, n.tilt, n.heeded = j, reading{}, 0, 0
+	n.job, n.reading, n.tilt, n.heeded, n.lightness = j, reading{}, 0, 0, lightness{}
 	n.Want, n.Peak, n.Extra = n.watts(max(j.want, leastWant)), 0, 0
 }
 

@@ -19,11 +19,11 @@ const (
 	// A new job is expected to need prior. Until it has been read, it wants inherits of what its nodes' last jobs needed.
 	prior, inherits = 0.8, 0.9
 	// On nodes that have had none, and have less than bare, it wants blindWant. Any job needs more than they have, so the cuts need not wait for a reading.
-	bare, blindWant = 0.12, 0.5
+	bare, blindWant = 0.12, 0.6
 	// A job needs leastMargin more than it draws, and marginScatters times its scatter, up to mostScattered.
 	leastMargin, marginScatters, mostScattered = 0.014, 2.5, 0.008
 	// A guess goes so far to the top of the range. For a job of largeJob of the machine or more, it goes poorDoubt less far if those that pay have nothing.
-	boldness, largeJob, poorDoubt = 0.65, 0.16, 0.8
+	boldness, largeJob, poorDoubt = 0.7, 0.16, 0.9
 	// A smaller job is guessed to need smallGuess at least. What it may then lack is less than `reuse` allows a job.
 	// A single node waits for no other, so loneGuess will do for one that is under loneSize of the machine.
 	smallGuess, loneGuess, loneSize = 0.92, 0.86, 0.08
@@ -36,7 +36,7 @@ const (
 
 	// A low job keeps a part of a normal job's share, for the next jobs on its nodes: keepPerTurnover times the enclave's turnover, up to mostKept.
 	// While it is young it also keeps lowStock of the ranges of all the machine's nodes, against the others' first guesses.
-	keepPerTurnover, mostKept, lowStock = 10, 0.48, 0.035
+	keepPerTurnover, mostKept, lowStock = 10, 0.42, 0.035
 	// A node whose job has ended keeps all its watts for idleBeats, and its stock while it is young.
 	idleBeats, youngBeats = 6, 60
 )
@@ -56,6 +56,7 @@ type job struct {
 
 	idles     bool // it is one node, which has no work
 	shown     bool // its need counts in the enclave's likeness
+	loose     bool // see loose.go
 	demand    demand
 	clipping  clipping
 	stage     stage
@@ -109,7 +110,8 @@ func (j *job) think(now clock.Time, e *Enclave) {
 	j.terms.age()
 	keeps := is(j.priority == power.Low) * min(keepPerTurnover*e.turnover+lowStock/max(j.size, 0.2)*is(j.beats < youngBeats), mostKept)
 	for _, n := range j.members {
-		want, peak := clamp(min(j.want, n.mostWanted())+n.lead(j.want), n.lowestCut(now), 1), j.demand.high*is(!j.idles)
+		want := min(min(j.want, n.mostWanted())+n.lead(j.want), n.mostIfLoose(&v))
+		want, peak := clamp(want, n.lowestCut(now), 1), j.demand.high*is(!j.idles)
 		n.Want, n.Peak = n.watts(want), n.watts(clamp(peak+n.lead(peak), want, 1))
 		n.Extra, n.Keeps = clamp(n.lead(j.want)/max(j.want, 0.3), -mostExtra, mostExtra), keeps
 	}
@@ -168,7 +170,9 @@ func (j *job) learn(now clock.Time, v *view, e *Enclave) {
 		j.clipping.clipped = false
 		d.show(j.stage.shown + margin)
 	} else {
-		if !v.straggles() {
+		if j.findLightNodes(v); j.loose {
+			j.followLooseTilts(v)
+		} else if !v.straggles() {
 			j.followTilts(v)
 		}
 		step := (1 - v.bound) * boldness * (1 - poorDoubt*j.poverty*ramp(j.size, 0, largeJob))

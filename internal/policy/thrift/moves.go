@@ -17,7 +17,7 @@ const (
 	// No smaller move is made.
 	leastCost = 0.003
 	// The part of a raise above the node's want counts so far.
-	spareWorth = 0.5
+	spareWorth = 0.65
 	// A cut waits for Deliberation, and for a turn more with each halving of its size.
 	turn = 60 * time.Millisecond
 )
@@ -31,13 +31,13 @@ const (
 	// One node's move must be worth so many times as much.
 	alone = 3
 	// The part of a move that brings a node towards the others of its job counts evening times more. Their unevenness counts as a gap of unevenWorth times that.
-	evening, unevenWorth = 2.4, 3.7
+	evening, unevenWorth = 2.4, 3
 	// A gap that has just opened counts freshDoubt less. In a beat it comes to have lasted by lastedGain.
-	freshDoubt, lastedGain = 0.47, 0.44
+	freshDoubt, lastedGain = 0.35, 0.44
 	// A raise of over this is urgent.
 	urgent = 0.2
 	// No piece of a raise is less than leastPiece of it, or than lastPiece if it takes the last write.
-	leastPiece, lastPiece = 0.24, 0.55
+	leastPiece, lastPiece = 0.24, 0.45
 	// Even in a lasting shortage, no cut of less than this takes a node's last write. The more it has in hand, the less is enough.
 	// An idle node is the thriftier, since its next job will need its writes.
 	lastCut, lastIdleCut = 0.06, 0.4

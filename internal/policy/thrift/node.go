@@ -20,14 +20,16 @@ type Node struct {
 	Setting, Share power.Watts // the owner keeps these up to date
 	Budget         Budget
 
-	job     *job
-	scouts  bool // see stages.go
-	span    datasheet.Range
-	window  time.Duration // of its sensor
-	lap     time.Duration // from a move to the reading that shows it, or between two writes if that is longer
-	joined  clock.Time    // its job; 0 if that was under another manager
-	taken   clock.Time    // its newest reading, on the device's clock
-	reading reading
+	job            *job
+	scouts         bool // see stages.go
+	span           datasheet.Range
+	window         time.Duration // of its sensor
+	lap            time.Duration // from a move to the reading that shows it, or between two writes if that is longer
+	joined         clock.Time    // its job; 0 if that was under another manager
+	taken          clock.Time    // its newest reading, on the device's clock
+	reading        reading
+	lightness      lightness
+	latest, passed power.Watts // its Setting at its newest report, and the one before that
 
 	tilt, heeded float32 // by what part of all its watts it needs more than its job's other nodes, and on how many readings that rests
 	needed       float32 // lately, by its newest announced job that has been read
@@ -50,6 +52,9 @@ func (n *Node) Claim(setting power.Watts, pinned bool) {
 
 // Hear takes in a report. A reading from before the node's job says nothing of that job.
 func (n *Node) Hear(now clock.Time, r *wire.Report) {
+	if n.Setting != n.latest {
+		n.latest, n.passed = n.Setting, n.latest
+	}
 	s := &r.Sensed
 	taken := r.Clock.Add(-s.Age)
 	switch {
@@ -68,8 +73,9 @@ func (n *Node) Hear(now clock.Time, r *wire.Report) {
 
 // seeThroughCut frees a reading that lies between the node's old setting and its new one. The agent takes that for a device on its way down.
 // But the next reading would then be lower, and one such reading lowers no want. If it is the demand, it saves a guess.
+// A reading at the setting between two cuts shows only the first of those.
 func (n *Node) seeThroughCut(r *reading) {
-	if r.pinned && r.draw > n.part(n.Setting)+clearly && r.bound < n.bounded-clearly/2 {
+	if r.pinned && r.draw > n.part(n.Setting)+clearly && r.bound < n.bounded-clearly/2 && abs(r.draw-n.part(n.passed)) > clearly/2 {
 		r.pinned, r.bound = false, n.bounded
 	}
 	n.bounded = r.bound

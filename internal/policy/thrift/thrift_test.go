@@ -296,3 +296,50 @@ func TestANewJobsWaitsShowNoNeedOnceItsStragglerIsSeen(t *testing.T) {
 		t.Errorf("it is guessed to need %.2f", d.high)
 	}
 }
+
+// A second cut is made while the first settles. The node then draws the first's setting, which is neither its old one nor its new one.
+func TestAReadingBetweenTwoCutsShowsNoNeed(t *testing.T) {
+	for draw, pinned := range map[power.Watts]bool{2400: true, 2200: false} {
+		r := newRig(6, 2600)
+		n := &r.nodes[0]
+		for _, step := range []struct{ setting, draw power.Watts }{{2600, 2600}, {2400, 2600}, {2000, 2600}, {2000, draw}} {
+			r.now, n.Setting = r.now.Add(2*time.Second), step.setting
+			n.Hear(r.now, &wire.Report{Clock: r.now, Draw: step.draw, Sensed: wire.Sensed{Draw: step.draw, Bound: step.draw, AtBound: true}})
+		}
+		if n.reading.pinned != pinned {
+			t.Errorf("a reading of %v is taken as %+v", draw, n.reading)
+		}
+	}
+}
+
+// A sensor that samples a quick swing shows the job pinned, and then a little under its bound.
+func TestAShallowDipDoesNotEndAJobsHunger(t *testing.T) {
+	d := demand{before: prior, high: prior}
+	for _, v := range []view{{draw: 0.44, held: 1}, {draw: 0.39}, {draw: 0.39}} {
+		v.nodes, v.bound, v.lowest = 80, 0.44, 1
+		d.note(&v, leastMargin, 0.3)
+	}
+	if d.high < 0.7 {
+		t.Errorf("it is guessed to need %.2f", d.high)
+	}
+}
+
+func TestAJobThatReturnsFromALongDipIsGuessedToNeedWhatItDrew(t *testing.T) {
+	d := demand{before: prior, high: prior}
+	for beat := range 42 {
+		v := [...]view{{draw: 0.7, bound: 0.75}, {draw: 0.1, bound: 0.12}, {draw: 0.12, bound: 0.12, held: 1}}[beat/20]
+		v.nodes, v.lowest = 16, 1
+		d.note(&v, leastMargin, 0.3)
+	}
+	if d.high < 0.65 {
+		t.Errorf("it is guessed to need %.2f", d.high)
+	}
+}
+
+func TestAWantOutlastsACheckpointOfSixSeconds(t *testing.T) {
+	r := newRig(6, 3100)
+	r.run(2*time.Minute+time.Second, 2800)
+	if r.run(7*time.Second, 1300); r.nodes[0].Want < 1700 {
+		t.Errorf("it wants %v", r.nodes[0].Want)
+	}
+}

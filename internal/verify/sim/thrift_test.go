@@ -348,6 +348,9 @@ func TestASmallJobOnBudgetsGetsALargeRaiseInTime(t *testing.T) {
 	for name, c := range map[string]struct{ cap, jobs string }{
 		"plain-step-is-met-late": {"310kW", `{id: a, nodes: "n[0001-0016]", power: [[0s, 1800], [60s, 2800]], spread: 0.02, noise: 0.01},
 			{id: b, nodes: "n[0017-0128]", power: 2900, priority: low}`},
+		"uneven-job-strands-watts": {"311680", `{id: o, nodes: "n[0001-0064]", power: 2200, spread: 0.02, noise: 0.01, end: 65s},
+			{id: a, nodes: "n[0001-0064]", power: 2437, spread: 0.2, noise: 0.01, start: 65s, priority: high},
+			{id: b, nodes: "n[0065-0128]", power: 2900, spread: 0.02, noise: 0.01}`},
 		"small-high-job-stops-short": {"245376", `{id: a, nodes: "n[0001-0008]", power: 3090, spread: 0.02, noise: 0.01, start: 65s, priority: high, sync: 100ms, wait: 1800},
 			{id: b, nodes: "n[0009-0128]", power: 2900, spread: 0.02, noise: 0.01}`},
 	} {
