@@ -1,6 +1,6 @@
 #!/bin/bash
 # No fault, redfish devices. A steady high job, whose nodes' demands differ by up to 20%, follows another on half of the machine.
-# Right, as in 0.6.0: `reuse` holds. Wrong: the nodes stay owed over 4% of the cap until the run ends. CONTROL=1 has them differ by 2%.
+# Right, as in 0.6.0: `reuse` holds. Wrong: in about one run of three, its first guess leaves the nodes owed just over 4% of the cap for 12 to 15 s. CONTROL=1 has them differ by 2%, which fails too.
 # shellcheck source=/dev/null
 . "$(dirname "$0")/../lib/lib.sh"; unset WATTLEASE_CLUSTER WATTLEASE_DEVICES
 spread=0.2; [ "${CONTROL:-}" ] && spread=0.02

@@ -33,7 +33,7 @@
 - [A healthy ramp paged an operator](ramp-pages.md)
 - [A ramp was called enforced over devices that ignore their grants](ramp-skips-sensors.md)
 - [The ramp took guesses for facts](ramp-took-guesses-for-facts.md)
-- [A ramp wore a steady parallel job down (open on quick devices)](ramp-wears-a-steady-parallel-job-down.md)
+- [A ramp wore a steady parallel job down (open in part)](ramp-wears-a-steady-parallel-job-down.md)
 - [One wrong clock undid a ramp, or finished it at once](ramps-under-wrong-clocks.md)
 - [A removal's rise began too early, or needed a third removal](removal-and-its-rise.md)
 - [Under a ramp, held nodes that came back floored their neighbours](returning-held-nodes-floor-others.md)

@@ -22,6 +22,8 @@ These are simulated draws of the script's machine after 40 s, in kW. It wants 16
 | The same with two thirds of the threshold | 160 | 160 | 160 | **31.4** |
 | **After a dip, each fall counts** | 160 | 160 | 160 | 26.9 |
 
+While a fall waited to be judged, the ramp followed the node's want down, and then lost those watts again. `TestTimeUnderARampOrAtTheFloorCountsAsThrottled` caught that, and the want now stays up until then.
+
 **Cost.** A quick sensor's fall is no longer held if it would lower a second's mean by under 1/32 of the range, such as one of 1.2 kW for 50 ms. No reading tells that from a wait. Slow sensors never saw it.
 
 **Still open.** A reading of an instant may be of a fall of any length, so it counts in full (`ramp-holds-a-job-where-it-waits`). Waiting for a second reading kept the job's watts there, but real dips then came off the ramp twice, and a steady job paid.
