@@ -38,3 +38,18 @@ Two more runs ended in a crash of the checker, which was mended. In the first ru
 - The model accepts the refusal of `job set` above, if its own state has such a pair of jobs. That is the only check that was loosened.
 - Busy managers now raise their priority, which starved the checker: five of its first six runs were not judged. It now runs above them.
 - Long functions were split for the linter. The selftests passed after that.
+
+## A second check, on 7e67e8abb
+
+Another model that wrote none of the product made 27 runs, four of them at 9,600 nodes. It added cases for halls whose loads do not fit their bases, quarantines in halls, A and B feeds, circuits' meters and stuck BMCs.
+**No run passed a limit, lost or reordered a change, or kept a cut-off node above its floor for over 3 s. Four bugs showed, all after a restore:** [a search](bugs/bills/paged-search-repeats-a-restored-run.md), and the bills of `suspension-in-a-restore-wipes-the-bill`, `requeue-in-a-restore-wipes-the-bill` and `restored-rerun-is-billed-twice`.
+
+| Cases | Outcome |
+|---|---|
+| `halls-tight*`, `halls-stuck-*`, `halls-holds-restore`, `feeds*`, `meter-site`, `meter-bmcs-calm`, `bmcs`, `bmcs-stuck`, `chaos-site`, `ops-mixed`, two selftests | Passed, after two mends of the checker's way to restore a site |
+| `books-restore` 7101 and 7135, `books-full-restore` 7117 | Those four bugs, and two [leads](leads/since-0.6.md) |
+| `ops-full`, `ops-full-holds`, `ops-resize`, `shares`, `quarantine-holds` | Gaps in bills. In those that were read, the agent had waited longer for a CPU, so bills were not judged. Two more leads |
+| `cutoff` 7121 | A cut of 1.99 s cost 44 ms at the floor, on cores that were 98% busy |
+
+One check was loosened: a wider maximum may be refused for a later limit's room, as the manual says.
+The checker still has nothing for wrong clocks, a month's end, the guard, real schedulers, sign-in, previews, `why`, halls' minimums, or meters over SNMP and Prometheus. Scripts cover those.

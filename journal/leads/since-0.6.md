@@ -29,6 +29,9 @@ None of these has a script. They come from the authors of the fixes, and from in
 | A job that shrank in the second of its submission got one row in Slurm's accounting, and paid 249 kJ for 65 | Once |
 | After a restore of a 0.6.0 backup, an ended pod was billed for 41 s more | Once |
 | After a restore, a job spanned a month's end and had time twice; one that moved and moved back lost its last stint; with no dates, a list's `started` made runs overlap | Once each in drawn runs, before the last fixes of restores |
+| After restores with restarted agents, a job that ended 10 s before the backup lost its energy to a gap. A bill fell by 10% after its last dates | `books-restore` 7135 and `books-full-restore` 7117, before the last fixes of restores. A plain script did not repeat the first |
+| A scheduler that ignores its bookmark had 93 of 19,600 bills up to 17% off after a restore | One run of `full-cluster-bills` |
+| `limit show` dated a change 2.9 s before it was asked for, at a leader that had been paused. The manual allows 2 s | `shares` 7107; two scripts did not repeat it |
 | Two leaders gave an ended run peaks that were 1 to 4 W apart, and the same energy | `books-full-restore`, seed 7302 |
 
 ## Lost work, and access
@@ -44,6 +47,8 @@ None of these has a script. They come from the authors of the fixes, and from in
 | After a dead ticket and `leave --force`, a join with a fresh ticket takes 6.7 s, not 0.5, and the site warns `root_slow` of a healthy root | Two runs of two, not traced |
 | `job priority` of an array skips a suspended task, and does not say so | Seen in a test, not traced |
 | A CLI of 0.6.0 drops a ticket's spare key, so new keys do not end that hall's old ticket | The drop was seen in a test |
+| 0.6% of the cap stayed owed for 12 calm seconds | `ops-full-holds` 7122, on starved cores |
+| Against roots of 0.6.0, `logout` of an expired session blames a recovery | Seen |
 | `ramp set` without `--band` ends the band, where the page keeps it | Read |
 
 ## What no seed covers
