@@ -357,3 +357,24 @@ func TestNoiseSeldomLowersTheCeiling(t *testing.T) {
 		t.Fail()
 	}
 }
+
+func TestASlowMeterIsCaughtUnderNodesThatDipInEachOfItsReadings(t *testing.T) {
+	for gain, isWrong := range map[float64]bool{1: false, 0.75: true} {
+		b := newBuilding(t)
+		b.sheet.Sample, b.readers = 15*time.Second, nil
+		b.meter = feed.New(&b.sheet, 1, 0)
+		r := b.addReader(func(terms *meter.Terms) { terms.Sample = 15 * time.Second })
+		b.demand = func(at time.Duration) power.Watts {
+			if at%(7*time.Second) < 2*time.Second {
+				return 140 * kW
+			}
+			return 220 * kW
+		}
+		b.run(2 * time.Minute)
+		b.meter.Gain = gain
+		b.run(55 * time.Second)
+		if _, caught := r.Caught(); caught != isWrong {
+			t.Errorf("at a gain of %v it is caught: %v", gain, caught)
+		}
+	}
+}

@@ -66,7 +66,7 @@ func (m *Meter) isUnderNodes(b bound) bool {
 	}
 	before, blurred := m.suspect, (high-low)*min(2*m.cluster.blur()/m.Sample.Seconds(), 1) // a dip is deeper than the sensors show
 	switch m.suspect = nil; {
-	case most >= m.atLeast(low-blurred):
+	case most >= m.atLeast(low-blurred) && !m.isUnderMean(b, high-low+blurred):
 		return m.caught != nil && !m.isMended(b.ended.to)
 	case b.scraped && most >= m.atLeast(m.lowestDraw(b.reading)): // it may be sound, and in a brief dip
 	default:
@@ -77,6 +77,13 @@ func (m *Meter) isUnderNodes(b bound) bool {
 	m.above = 0
 	m.disbelieve(m.explain(shown))
 	return true
+}
+
+// isUnderMean reports whether a reading is under the nodes' mean wherever it is dated. A long one can show that while they swing
+// to far below it, since a swing can only move energy across its ends: by the blur, and by the time between the datings that were tried.
+func (m *Meter) isUnderMean(b bound, swing float64) bool {
+	moved := 2*m.cluster.blur() + b.ended.widened(m.misdating()).length().Seconds()/4
+	return slices.Max(b.most[:])+swing*(1+m.Overhead)*moved/m.Sample.Seconds()+2*math.Sqrt(b.high*float64(m.cluster.UnseenW)) < 0
 }
 
 // lower returns the one in which the meter has the smaller share of the nodes' draw.

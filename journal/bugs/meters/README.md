@@ -30,3 +30,4 @@
 - [A dead source whose last sample was dated ahead passed for live](dead-source-dated-ahead.md)
 - [A rack's load chased its own swings](rack-chases-its-own-swings.md)
 - [A reader on a new machine believed a meter that another had caught](new-reader-believes-a-caught-meter.md)
+- [Swings hid that a slow meter read under its nodes](swings-hide-a-slow-meter-under-its-nodes.md)
