@@ -94,6 +94,24 @@ Thirty scripts went from `FORMAT5` to `FORMAT6`, and assert the same. This is by
 | No, since this move: it needed roots of 0.5.0, which are now refused | `new-connector-shares-with-old-roots` |
 | No, nor in 0.6.0: they needed 0.4.0 or older, and show only that an upgrade or going back works | `dead-root-in-upgrade-stops-bills`, `replaced-root-loses-running-bills`, `unbilled-until-agents-upgrade`, `old-manager-never-ends-a-trial`, `agent-upgraded-again-gets-a-twin`, `clone-of-upgraded-agent-shares-floor`, `copy-and-original-both-served`, `copy-with-old-agent`, `copy-with-two-old-agents`, `late-old-announcement-twin`, `old-kept-agent-floods-leader`, `removed-roots-become-aliases`, `restore-after-recreate-floors`, `going-back-cannot-read-roots`, `going-back-leaves-kept-settings`, `last-old-root-blocks-going-back`, `replaced-root-blocks-upgrade`, `paused-old-root-crashes-after-switch`, `upgrade-floors-lockstep-job` |
 
+### After the last review
+
+A third model, which had written none of it, read each later change to a script, a test, a checker or a promise. It also read what the last review had itself changed. It ran no mutations.
+
+| Change | Verdict | Outcome |
+|---|---|---|
+| `judge.py` bounds its excuse by the halls' highest loads, and `shut-out-root-passes-for-a-follower` looks for a panic | Stricter | |
+| `checkBill` demands the gap of an undated piece | Stricter, as the last review asked | |
+| The two `site-lends-a-load-` scripts also demand 8 s of holding | Stricter | |
+| The removal of the rule "a site lends no load that a hall's silent nodes keep it from paying" is gone, and its code stays | Nothing notices if that line is lost | Reported |
+| `checkFallback` skips a limit that does not repeat, once it is applied | Weaker than its first form, which was also wrong: a fallback that is saved then falls due only after the start. No other check counts a hall's fallback under such a limit | Accepted |
+| `TestWhatNodesKeepStaysOnTheRampWhileRebootedRootsAwaitACache` and its rule are gone | They went with their code, a second fix of one bug. The script of that bug is unchanged | |
+| `promisecheck` restores a site with no `--cap`, and sets the cap afterwards | An easier case for `restore`, whose `--cap` only halls still play. The ceiling is judged as before | Accepted |
+| `promisecheck` lets a wider range be refused beside holds or stuck devices, if the refusal names what nodes may keep | Slightly weaker. The manual has that refusal, and the checker does not weigh whether it was due | Accepted |
+| `promisecheck` binds a later limit beside holds only once it is called enforced | As strict: the older cases with holds had no later limits | |
+| Five scripts of bills left `open.txt` | They are unchanged | |
+| `kube/bills_test.go`, `paging_test.go`, `trials_test.go`, the tests of `meter`, and calls of `DateStakes` | More cases or assertions, or they follow the source | |
+
 ## Since 0.5.0
 
 The review read every changed or deleted line of `faults/`, the auditor, the simulator's checkers and promises.md, and every removed line of a Go test outside the estimator and the old trainer. It compared the lists of tests' names, too.
