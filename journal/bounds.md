@@ -23,4 +23,7 @@ Those that only refuse a request, or drop a message that is sent again, are left
 | `bytesPerJob`, `MaxBody` | Every list was refused, for good | [Fixed](bugs/bills/long-names-block-every-list.md) |
 | A BMC's `maxMembers` | Limits and sensors were missed | It was, and is [gone](bugs/machines/long-collections-are-cut-short.md) |
 | `maxBindings` | A count that comes over 64 changes late has the cap or an unnamed limit as its cause, [whichever lasted longer](bugs/bills/forgotten-limit-passes-for-the-cap.md) | Partly |
-| `maxEndedSpells` | A count that comes over 128 spells late names the cap for the site or a recovery, or a circuit without its named limit. Its energy is right | **Yes** |
+| `maxEndedSpells` | A count that comes over 128 spells and two minutes late may misname its cause. Its energy is right | [No longer](bugs/bills/three-bounds-were-silent.md) |
+| Half of `mostWeight`, for kept records | The oldest are not corrected, and dates add no job before them | No longer |
+| Kubernetes' `mostShares` | Shares are rounded, by about 0.5% | Yes, but within a bill's 1% |
+| `usualWeight` and `Memory` | Dates correct nothing earlier. A job that a list starts or ends there [has a gap](bugs/bills/months-end-forgets-an-outage.md) | The manual gives them |

@@ -1,6 +1,7 @@
 package kube
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"log/slog"
@@ -440,5 +441,20 @@ func TestManyChangesAreDatedInFewSteps(t *testing.T) {
 	}
 	if len(runs) > mostSteps || math.Abs(nodeSeconds/500_500-1) > 0.002 {
 		t.Errorf("%d runs have %.0f node-seconds", len(runs), nodeSeconds)
+	}
+}
+
+func TestAJobWithMoreKindsOfShareThanTheRootsTakeKeepsEachNearly(t *testing.T) {
+	ofNode := map[string]share{}
+	for n := range int64(9600) {
+		ofNode[fmt.Sprint("n", n)] = share{gpus: n % 4 / 3 * (1 + n/4%8) * 1000, cpus: 1 + 25*n}
+	}
+	grouped := groupShares(ofNode)
+	told := sharesByNode(grouped)
+	for node, want := range ofNode {
+		got := cmp.Or(told[node], told[""])
+		if ratio := float64(cmp.Or(got.gpus, got.cpus)) / float64(cmp.Or(want.gpus, want.cpus)); math.Abs(ratio-1) > 0.005 || len(grouped) > mostShares {
+			t.Fatalf("among %d kinds, %s has %+v for %+v", len(grouped), node, got, want)
+		}
 	}
 }

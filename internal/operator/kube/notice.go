@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -107,16 +108,16 @@ func userOf(namespace string) string {
 // lowerMax takes 0 for no maximum.
 func lowerMax(a, b power.Watts) power.Watts { return min(cmp.Or(a, b), cmp.Or(b, a)) }
 
-// groupShares names the nodes of each share but the most common, which stands for the rest. Past the roots' limit the rarest join the rest too.
+// groupShares names the nodes of each share but the most common, which stands for the rest.
 func groupShares(ofNode map[string]share) []api.Share {
-	nodes := map[share][]string{}
-	for node, s := range ofNode {
-		nodes[s] = append(nodes[s], node)
+	nodes := nodesBy(ofNode, func(s share) share { return s })
+	for step := finestStep; len(nodes) > mostShares; step *= 1.25 {
+		nodes = nodesBy(ofNode, func(s share) share { return s.rounded(step) })
 	}
 	order := slices.SortedFunc(maps.Keys(nodes), func(a, b share) int {
 		return cmp.Or(len(nodes[b])-len(nodes[a]), cmp.Compare(a.gpus, b.gpus), cmp.Compare(a.cpus, b.cpus))
 	})
-	grouped := make([]api.Share, min(len(order), mostShares))
+	grouped := make([]api.Share, len(order))
 	for i := range grouped {
 		grouped[i] = api.Share{GPUs: float64(order[i].gpus) / 1000, CPUs: float64(order[i].cpus) / 1000}
 		if i > 0 {
@@ -124,6 +125,28 @@ func groupShares(ofNode map[string]share) []api.Share {
 		}
 	}
 	return grouped
+}
+
+func nodesBy(ofNode map[string]share, key func(share) share) map[share][]string {
+	nodes := map[share][]string{}
+	for node, s := range ofNode {
+		nodes[key(s)] = append(nodes[key(s)], node)
+	}
+	return nodes
+}
+
+// finestStep is the least fraction by which shares differ, if a job has more kinds than the roots take.
+const finestStep = 0.001
+
+// rounded returns the nearest of shares that lie a fraction apart. Beside GPUs, CPUs count for nothing in a bill.
+func (s share) rounded(step float64) share {
+	round := func(n int64) int64 {
+		return int64(math.Round(math.Exp(math.Round(math.Log(float64(n))/step) * step))) // 0 stays 0
+	}
+	if s.gpus > 0 {
+		return share{gpus: round(s.gpus)}
+	}
+	return share{cpus: round(s.cpus)}
 }
 
 // running returns the ids of the jobs that run, the oldest first.

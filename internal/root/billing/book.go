@@ -60,6 +60,8 @@ type Head struct {
 	Unsettled     int64     `cbor:",omitempty" format:"7"` // the latest end of a run that was forgotten before its neighbours had heard of it
 	ForgotRevived bool      `cbor:",omitempty" format:"7"` // a run that the last recovery took from a file is gone again
 
+	SpellsSince int64 `cbor:",omitempty" format:"7"` // it has every spell that ended after this time
+
 	// PaidElsewhere is where kept records may have paid for nodes that their runs in the book lack, as after a growth that the recovery lost.
 	PaidElsewhere regions `cbor:",omitempty" format:"7"`
 
@@ -87,11 +89,12 @@ type Book struct {
 
 	room room // only tests set it
 
-	ended    []*Run // in the order of Run.Closed
-	weight   int    // theirs
-	bySerial map[uint64]*Run
-	byID     map[string][]*Run
-	index    index
+	ended     []*Run // in the order of Run.Closed
+	weight    int    // theirs
+	cutWeight int    // of those that a month's end has cut off
+	bySerial  map[uint64]*Run
+	byID      map[string][]*Run
+	index     index
 
 	// These are what the last entry did.
 	changed   []*Run
@@ -175,14 +178,16 @@ func (b *Book) remove(r *Run) {
 func (b *Book) list(r *Run) {
 	b.index.add(r)
 	if r.Ended != 0 {
-		b.ended, b.weight = append(b.ended, r), b.weight+r.weight()
+		b.ended = append(b.ended, r)
+		b.weigh(r, r.weight())
 	}
 }
 
 func (b *Book) unlist(r *Run) {
 	b.index.remove(r)
 	if r.Ended != 0 {
-		b.ended, b.weight = withoutRun(b.ended, r), b.weight-r.weight()
+		b.ended = withoutRun(b.ended, r)
+		b.weigh(r, -r.weight())
 	}
 }
 

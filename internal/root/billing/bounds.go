@@ -15,15 +15,35 @@ const (
 
 	// leastMemory is for the counts and dates of jobs that end together, as at a month's end. A run's neighbours need it for theirs too.
 	leastMemory = 5 * time.Minute
+
+	// cutMemory is for how long after a month's end its pieces wait for a scheduler's next list, which may end their jobs before it.
+	cutMemory = 24 * time.Hour
 )
 
 // room replaces usualWeight and mostWeight, unless it is zero.
 type room struct{ usual, most int }
 
-// IsFlooded reports whether the book holds more ended runs than usual, since many have just ended.
-func (b *Book) IsFlooded() bool { return b.weight > cmp.Or(b.room.usual, usualWeight) }
+// IsFlooded reports whether the book holds more ended runs than usual, since many have just ended. A month's end ends no job, so its pieces do not count.
+func (b *Book) IsFlooded() bool {
+	if !b.Format7 {
+		return b.IsLarge()
+	}
+	return b.weight-b.cutWeight > cmp.Or(b.room.usual, usualWeight)
+}
+
+// IsLarge is IsFlooded with those pieces.
+func (b *Book) IsLarge() bool { return b.weight > cmp.Or(b.room.usual, usualWeight) }
+
+// weigh adds to the weight of an ended run.
+func (b *Book) weigh(r *Run, weight int) {
+	if b.weight += weight; IsMonthsEnd(r.Ended) {
+		b.cutWeight += weight
+	}
+}
 
 func (b *Book) isFull() bool { return b.weight > cmp.Or(b.room.most, mostWeight) }
+
+func (b *Book) hasRoomToReopen() bool { return b.weight < cmp.Or(b.room.most, mostWeight)/2 }
 
 // Bound is one that can cost a bill some of its measurements.
 type Bound uint8
@@ -33,9 +53,12 @@ const (
 	TooManyEnds    Bound = iota + 1 // runs were forgotten before they were counted, or there were too many to look through
 	TooManyChanges                  // a run's oldest nodes or stakes were forgotten before all that time was counted
 	TooManyMisses                   // a run's nodes have left too many questions open
+	TooLate                         // a scheduler has dated a job back into time whose runs were forgotten
+	TooManyKept                     // the roots' files have more records from before a recovery than there is room to correct
+	TooManySpells                   // throttled time was counted after its causes may have been forgotten
 )
 
-// Shortfall says that a bound has left a gap in some bill.
+// Shortfall says that a bound has left some bill incomplete.
 type Shortfall struct {
 	Bound Bound
 	Date  int64
@@ -50,7 +73,7 @@ func (b *Book) giveUp(bound Bound) {
 // forgetOldest takes out the ended runs whose time is up, or for which there is no room.
 func (b *Book) forgetOldest() {
 	for len(b.ended) > 0 && !b.mustKeep(b.ended[0]) {
-		if r := b.ended[0]; !b.IsFlooded() && b.mayRunOn(r) {
+		if r := b.ended[0]; !b.IsFlooded() && !b.isFull() && (b.mayRunOn(r) || b.awaitsList(r)) {
 			b.keepLonger(r)
 		} else {
 			b.forget(r)
@@ -62,6 +85,11 @@ func (b *Book) mustKeep(r *Run) bool {
 	age := time.Duration(b.Now-r.Closed) * time.Millisecond
 	needed := b.Format7 && (age < leastMemory || b.mayBeRevivedAgain(r))
 	return age < Memory && !b.isFull() && (!b.IsFlooded() || r.Stale != 0 || needed)
+}
+
+// awaitsList reports whether a month's end has cut a run while its scheduler was silent, as that still is.
+func (b *Book) awaitsList(r *Run) bool {
+	return b.Format7 && b.Listed != 0 && b.Listed < r.Until && b.Now-r.Until < cutMemory.Milliseconds() && IsMonthsEnd(r.Ended)
 }
 
 // mayBeRevivedAgain reports whether the roots' files still offer the copy from which a run was made.
@@ -78,6 +106,23 @@ func (b *Book) forget(r *Run) {
 	b.forgotten = append(b.forgotten, r)
 	b.ForgottenUntil = max(b.ForgottenUntil, r.Until)
 	b.KnownSince, b.Forgotten = max(b.KnownSince, r.Until), max(b.Forgotten, r.Saved.Number, cmp.Or(r.Withdrawn, r.Saved).Number)
+}
+
+// NoteLateStart follows the Place of a run that a list has dated back before KnownSince. That time is a gap; see Run.UnknownBefore.
+func (b *Book) NoteLateStart(r *Run) {
+	if r.UnknownBefore > r.From {
+		b.giveUp(TooLate)
+	}
+}
+
+// DoubtEarlierPiece takes a run from a month's end, and the date at which its job had ended before that. The record
+// of that time can no longer be corrected, so this one gets as much of a gap.
+func (b *Book) DoubtEarlierPiece(r *Run, date int64) {
+	if over := (Period{max(b.timeOf(date), r.began()), r.From}); over.Length() > DateSlack && b.earlierPiece(r) == nil && r.From <= b.ForgottenUntil {
+		r.Overpaid = max(r.Overpaid, int64(r.MostNodes)*over.Length())
+		b.giveUp(TooLate)
+		b.note(r)
+	}
 }
 
 // isSpare reports whether a run may lose the oldest of that many stays or stakings, which lasted until some time. Dates can still change recent ones.

@@ -175,3 +175,20 @@ func TestWithTinyBoundsABillIsRightOrHasAGapThatIsExplained(t *testing.T) {
 		}
 	}
 }
+
+func TestKeptRecordsThatCannotAllBeCorrectedAreReported(t *testing.T) {
+	for most, bound := range map[int]Bound{1000: 0, 60: TooManyKept} {
+		w := newWorld(t)
+		backup := w.backUp()
+		for i := range 5 {
+			job := w.start(fmt.Sprint(i), 1, 1)
+			w.pass(2000)
+			w.endAll(job)
+		}
+		w.restore(backup, 2)
+		w.book.room.most = most
+		if w.offerKept(w.records); w.book.Shortfall.Bound != bound {
+			t.Errorf("with room for %d the book has given up %+v", most, w.book.Shortfall)
+		}
+	}
+}

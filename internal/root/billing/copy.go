@@ -22,7 +22,9 @@ func (r *Run) Outdates(copied *Inheritance) bool {
 }
 
 func (b *Book) takeCopy(r *Run, i *Inheritance) {
-	r.Copy = Slice{Period{r.From, r.From + i.Lasted}, i.measurement()}
+	if r.Copy = (Slice{Period{r.From, r.From + i.Lasted}, i.measurement()}); b.Format7 {
+		r.Witnessed, r.Copy.Until = max(r.Witnessed, r.Copy.Until), r.Copy.Until-i.Uncounted // the nodes are asked for the rest
+	}
 	r.Revival.Earlier = max(r.Revival.Earlier, i.Unwitnessed.Within)
 	r.splitSliceAt(r.Copy.Until)
 	b.note(r)

@@ -137,6 +137,9 @@ func (b *Book) takeCount(c *Count) {
 	if c.GivenUp != 0 {
 		b.giveUp(c.GivenUp)
 	}
+	if c.From < b.SpellsSince && len(c.Holds) > 0 {
+		b.giveUp(TooManySpells)
+	}
 	if c.Rough {
 		r.Unsurveyed = r.Unsurveyed.covering(c.Period)
 	}

@@ -199,7 +199,9 @@ func (b *Book) inheritRecord(r *Run, i *Inheritance) {
 		double := b.doubleOf(i)
 		b.End(double, double.Started, Dated)
 	case r == nil:
-		b.reopen(b.addLost(i.Label), i)
+		if b.reopen(b.addLost(i.Label), i); !b.hasRoomToReopen() {
+			b.giveUp(TooManyKept)
+		}
 	case r.EndGuessed && len(i.On) > 0 && b.replacesCopy(r, &i.Record):
 		b.reopen(r, i)
 	case b.freesShare(r, &i.Record):

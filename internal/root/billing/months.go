@@ -16,11 +16,13 @@ func LastMonthsEnd(date int64) int64 {
 }
 
 // IsMonthsEnd reports whether a run that begins at a date may have been cut from the one before for that reason.
-func IsMonthsEnd(date int64) bool { return date == LastMonthsEnd(date+1) }
+func IsMonthsEnd(date int64) bool { return (date+1)%dayMillis == 0 && date == LastMonthsEnd(date+1) }
+
+const dayMillis = 24 * 3_600_000
 
 // mostCut is the longest run that is cut at each month's end. A longer one is cut only at the last: after a clock that
 // was years off, a record for each of those months would push the true days out of the archive.
-const mostCut = 366 * 24 * 3_600_000
+const mostCut = 366 * dayMillis
 
 // monthsEndsBetween returns the dates at which a run from one date to another is to be cut, the latest first.
 func monthsEndsBetween(from, until int64) (dates []int64) {

@@ -157,7 +157,7 @@ type Sums struct {
 	Joules, Withheld int64
 
 	// These are node-milliseconds: all that the jobs had, those that nobody measured, and those throttled.
-	// Gap also has those by which a job may have outlasted a guessed end, and Had does not. And it has Record.Doubted.
+	// Gap also has those by which a job may have outlasted a guessed end, and Had does not. And it has Record.Doubted and Run.Overpaid.
 	Had, Gap, Throttled int64
 }
 

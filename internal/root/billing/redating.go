@@ -50,7 +50,7 @@ func (b *Book) mayReopen(kept *Inheritance) bool {
 	ended := b.timeOf(kept.Started) + kept.Lasted
 	if b.Format7 {
 		isRecent := ended > max(b.earliestKnown(), b.LastLost.Until-Memory.Milliseconds()) && ended <= b.LastLost.Until
-		return isRecent && len(kept.On) > 0 && b.weight < mostWeight/2
+		return isRecent && len(kept.On) > 0 && b.hasRoomToReopen()
 	}
 	isRecent := ended > max(b.LastLost.From, b.ForgottenUntil, b.LastLost.Until-Memory.Milliseconds()) && ended < b.LastLost.Until
 	return b.Format5 && isRecent && kept.isPlain() && b.weight < usualWeight
@@ -106,8 +106,9 @@ func (b *Book) doubleOf(kept *Inheritance) *Run {
 // reopen puts a kept record's run back into the book, as it was saved.
 func (b *Book) reopen(r *Run, kept *Inheritance) {
 	b.revive(r, kept)
+	b.weigh(r, -r.weight()) // by its date
 	r.Ended, r.EndGuessed, r.Owed, r.Saved, r.Stale = kept.Ended, kept.EndGuessed, nil, new(kept.Record), 0
-	if kept.EndGuessed {
+	if b.weigh(r, r.weight()); kept.EndGuessed {
 		after := kept.Sums.Gap - kept.Doubted - (kept.Sums.Had - kept.Measured)
 		r.Revival.Cleared, r.Revival.Unlisted = r.Until+after/int64(kept.On.Size()), false
 	} else {

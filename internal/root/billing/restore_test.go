@@ -139,7 +139,7 @@ func TestAFileOfFormat3RevivesAJobThatItsBackupLacks(t *testing.T) {
 }
 
 func TestACopyThatOutlastsItsRunIsChargedOnlyForWhatIsSure(t *testing.T) {
-	for guest, want := range map[int64]Sums{0: {Joules: 28_000, Gap: 1000}, 2000: {Joules: 24_800, Gap: 3200}} {
+	for guest, want := range map[int64]Sums{0: {Joules: 28_000, Gap: 1000}, 2000: {Joules: 25_000, Gap: 3000}} {
 		w := newWorld(t)
 		w.edit = func(a *wire.Answer) { a.Draws[0] = 2000 }
 		job := w.start("7", 1, 1)
@@ -170,4 +170,26 @@ func TestACopyOfARunThatHadJustBegunLeavesAGap(t *testing.T) {
 	w.collector.Inherit([]Inheritance{file}, func(string) ranges.Set { return ranges.Of(1) })
 	w.pass(4000)
 	w.wantBill(job, 0, 0, 8000)
+}
+
+func TestWhatTheCopyOfABackupsRunHadYetToCountIsAskedFor(t *testing.T) {
+	w := newWorld(t)
+	job := w.start("7", 1, 1)
+	backup := w.backUp()
+	w.pass(10_500)
+	w.silent = ranges.Of(1)
+	w.pass(9500)
+	w.entry(func() {})
+	file := w.book.Bequest(w.book.Find(job))
+	w.silent, w.edit = nil, func(a *wire.Answer) {
+		if a.From < noon+10_000 {
+			a.Counts = wire.Counts{}
+		}
+	}
+	w.restore(backup, 2)
+	w.entry(w.book.ConfirmAll)
+	w.offerKept(nil, file)
+	w.end(job, 0, Noticed)
+	w.pass(4000)
+	w.wantBill(job, 33_000, 22_000, 0)
 }

@@ -49,6 +49,8 @@ type Run struct {
 
 	Blurred int64 `cbor:",omitempty" format:"7"` // its stakings before this time have been dropped
 
+	Overpaid int64 `cbor:",omitempty" format:"7"` // node-milliseconds after its job's end, in the record of a piece that the book has forgotten
+
 	Unsure regions `cbor:",omitempty" format:"7"` // nobody knows what it held there, so neither it nor a sharer is charged
 
 	Folds regions `cbor:",omitempty" format:"7"` // when it first and last had each node of its folded stay
@@ -80,6 +82,8 @@ type Run struct {
 	// Copy is what a root's file had measured from the run's start on, if a recovery lost only its later counts. It stands for the slices of that time if it has more.
 	Copy   Slice `cbor:",omitzero"`
 	Listed Slice `cbor:",omitzero"` // the same, up to the last list that any file knew of
+
+	Witnessed int64 `cbor:",omitempty" format:"7"` // when that copy was made, which may be after its last count
 
 	Kept  *keptSum `cbor:",omitempty" format:"5"` // the record from before a recovery that it corrects
 	Share *share   `cbor:",omitempty" format:"5"` // of that, or of the one that dates have cut it from
@@ -326,7 +330,9 @@ func (r *Run) record(p Period) Record {
 		record.Sums.Gap += r.afterGuessedEnd()
 	}
 	record.Unwitnessed = r.unwitnessed(p, &record)
-	record.doubt(sum.Doubted + r.takenOnTrust(p))
+	if record.doubt(sum.Doubted + r.takenOnTrust(p)); p.From <= r.From {
+		record.Sums.Gap += r.Overpaid
+	}
 	return record
 }
 

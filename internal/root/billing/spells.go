@@ -6,8 +6,9 @@ import (
 	"wattlease/internal/protocol/cause"
 )
 
-// maxEndedSpells is how many spells the book keeps after their ends. Only a count that comes late needs them.
-const maxEndedSpells = 128
+// maxEndedSpells is how many spells the book keeps after their ends, for counts that come late. It keeps up to
+// maxRecentSpells until the usual counts have come, since a site may bind and let go many times a minute.
+const maxEndedSpells, maxRecentSpells = 128, 512
 
 // Spell is a time in which a recovery, the site or a named limit on a circuit was among the cause.Bounds.
 type Spell struct {
@@ -60,8 +61,8 @@ func (b *Book) setSpells(at int64, now []cause.Cause) {
 	ended := 0
 	for i, s := range slices.Backward(b.Spells) {
 		if s.Period.Until != Forever {
-			if ended++; ended > maxEndedSpells {
-				b.Spells = slices.Concat(b.Spells[:i], b.Spells[i+1:])
+			if ended++; b.isSpareSpell(s, ended) {
+				b.forgetSpell(i)
 			}
 		} else if place := slices.Index(now, s.Cause); place >= 0 {
 			now = slices.Delete(now, place, place+1)
@@ -73,6 +74,18 @@ func (b *Book) setSpells(at int64, now []cause.Cause) {
 	for _, c := range now {
 		b.Spells = append(slices.Clip(b.Spells), Spell{Period{at, Forever}, c})
 	}
+}
+
+// isSpareSpell takes an ended spell, and its place among those from the newest.
+func (b *Book) isSpareSpell(s Spell, place int) bool {
+	return place > maxRecentSpells || place > maxEndedSpells && (!b.Format7 || s.Period.Until < b.Now-2*lateCount)
+}
+
+func (b *Book) forgetSpell(i int) {
+	if b.Format7 {
+		b.SpellsSince = max(b.SpellsSince, b.Spells[i].Period.Until)
+	}
+	b.Spells = slices.Concat(b.Spells[:i], b.Spells[i+1:])
 }
 
 // someLimit stands for named limits whose names have been forgotten. A record has it under an empty name.

@@ -96,7 +96,7 @@ func (b *Book) setStakes(r *Run, stakes []Stake, p Period) {
 	}
 	before := r.weight()
 	if r.Stakings = stakings; r.Ended != 0 {
-		b.weight += r.weight() - before
+		b.weigh(r, r.weight()-before)
 	}
 	r.disturb(r.stayed(changed)...)
 	b.note(r)

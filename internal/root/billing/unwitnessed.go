@@ -27,7 +27,7 @@ func (r *Run) lostUnwitnessed(p Period) int64 {
 	if !v.Doubted {
 		return 0
 	}
-	lost := Period{max(v.Lost.From, r.Copy.Until), v.Lost.Until}.common(p)
+	lost := Period{max(v.Lost.From, r.Copy.Until, r.Witnessed), v.Lost.Until}.common(p)
 	millis := r.nodeMillis(lost)
 	for _, s := range r.Slices {
 		if s.Overlaps(lost) {

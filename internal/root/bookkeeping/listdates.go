@@ -155,9 +155,20 @@ func (d *listDater) applyStart(t *timeline, end, began, until int64) {
 	id := t.line.Name
 	if t.runsNow() && (d.Last.At != 0 || d.Format5 && d.Cluster.Job(id).Started == d.At) { // the second may follow a run that only a file had
 		t.fill(between(began, until), false)
+		d.addForgottenTime(t, began)
 	}
 	if _, wasSuspended := d.WasSuspended[id]; d.Format7 && d.endedHeld[id] && !wasSuspended && end < began {
 		t.undate(between(d.lastKnown(id), end))
+	}
+}
+
+// addForgottenTime is for a job that this list has started, and that began after the list before. No record has it, so the time that fill has left out is a gap.
+func (d *listDater) addForgottenTime(t *timeline, began int64) {
+	id := t.line.Name
+	isNew := d.Last.At != 0 && began > max(d.Last.At, d.Last.Dated[id]) && d.Cluster.Job(id).Started == d.At && len(t.booked) == 0
+	if d.Format7 && isNew && len(t.runs) == 1 && began+dateSlack < t.runs[0].From {
+		t.runs[0].From, t.runs[0].resumed = began, false
+		d.correctRun(id, began, d.Book.NoteLateStart)
 	}
 }
 

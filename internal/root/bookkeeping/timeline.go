@@ -208,6 +208,11 @@ func (t *timeline) end(date, restart int64) {
 			restart = min(restart, run.From)
 		}
 	}
+	for _, run := range t.runs {
+		if t.isCut(run.From) && date < run.From && run.From < restart {
+			t.correctRun(t.line.Name, run.key, func(piece *billing.Run) { t.Book.DoubtEarlierPiece(piece, date) })
+		}
+	}
 	t.cut(between(date, restart))
 	if i := startingAt(t.runs, restart); i >= 0 {
 		t.runs[i].resumed = false

@@ -202,6 +202,20 @@ func TestARequeueAddsNoTimeToAJobWhoseRunOnlyTheArchiveHas(t *testing.T) {
 	}
 }
 
+func TestARequeuesGapGoesOnAfterAMonthsEnd(t *testing.T) {
+	k, a := newKeeper(t)
+	first, second := numbered(ended("7", 100, "ana", 0), firstNumber+1, 0), numbered(ended("7", 101, "ana", 0), firstNumber+2, 0)
+	first.Sums.Had, first.Sums.Gap = 500, 500
+	second.Started, second.Repeat, second.Sums.Had, second.Sums.Gap = first.Ended, true, 2000, 2000
+	must(0, a.update(func(c *change) {
+		c.put(first)
+		c.put(second)
+	}))
+	if got := must(k.Usage(ByUser, 0, 200)).Names["ana"]; got.Gap != 2500 {
+		t.Errorf("the sums are %+v", got)
+	}
+}
+
 // Each of three runs was the first that a book knew. Dates then leave the oldest with no time.
 func TestAJobCountsOnceInWhateverOrderItsRunsArrive(t *testing.T) {
 	var records []billing.Record
@@ -225,4 +239,19 @@ func TestAJobCountsOnceInWhateverOrderItsRunsArrive(t *testing.T) {
 			r.Fatalf("the records have become %+v", runs)
 		}
 	})
+}
+
+func TestOfManyRecordsFromBeforeARecoveryTheNewestComeFirst(t *testing.T) {
+	k, a := newKeeper(t)
+	must(0, a.update(func(c *change) {
+		for i := range uint64(manyKept + 1) {
+			r := numbered(ended(fmt.Sprint(i), 100, "ana", 1), firstNumber+1+i, 0)
+			r.Ended += int64(i)
+			c.put(r)
+		}
+	}))
+	k.withFollower(func(f *follower) { f.Last = firstNumber + 1<<32 })
+	if kept := must(k.FromEarlierEpochs(1)); kept[0].ID != fmt.Sprint(manyKept) || kept[manyKept].ID != "0" {
+		t.Errorf("they go from %s to %s", kept[0].ID, kept[manyKept].ID)
+	}
 }

@@ -88,6 +88,9 @@ func (c *change) markNewNames(changed billing.Key) {
 // followsEarlierRun reports whether the archive has a run of the same job that had ended by a record's start.
 func (c *contents) followsEarlierRun(r *billing.Record) bool {
 	earlier, _ := c.runBeside(r.Key, (*bbolt.Cursor).Prev)
+	if earlier != nil && earlier.Record.IsUnplaced() && earlier.Record.Ended == r.Started { // a month's end has cut them from one run
+		return false
+	}
 	return earlier != nil && earlier.Record.Ended <= r.Started && earlier.Record.Owner.MayBe(r.Owner)
 }
 

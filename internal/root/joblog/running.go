@@ -2,6 +2,7 @@ package joblog
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -18,6 +19,9 @@ const copyAge = 9_900
 
 // copyRest is how many milliseconds for each copy must pass before new runs have them all written again.
 const copyRest = 5
+
+// Over manyKept records from before a recovery may not all fit into the book. The newest then come first, since dates add no time before the newest of the rest.
+const manyKept = 5000
 
 var runningKey = []byte("running")
 
@@ -91,5 +95,8 @@ func (k *Keeper) FromEarlierEpochs(since int64) (all []billing.Record, _ error) 
 		}
 		return err
 	})
+	if records := all[min(len(copies), len(all)):]; len(records) > manyKept {
+		slices.SortStableFunc(records, func(a, b billing.Record) int { return cmp.Compare(b.Ended, a.Ended) })
+	}
 	return all, err
 }

@@ -157,10 +157,10 @@ func (s *Server) offerInheritances() {
 			return
 		case <-time.After(500 * time.Millisecond):
 		}
-		var wanted bool // it stays false if the root stops
+		var wanted, awaited bool // they stay false if the root stops
 		_ = s.readBook(s.ctx, func(r *root.Root) func(*billing.Book) {
 			leads := r.Leading()
-			return func(book *billing.Book) { wanted = leads && book.Inheriting() }
+			return func(book *billing.Book) { wanted, awaited = leads && book.Inheriting(), book.AwaitsFiles }
 		})
 		if wanted {
 			all := s.jobs.Inheritances()
@@ -168,7 +168,8 @@ func (s *Server) offerInheritances() {
 			_ = s.Do(s.ctx, func(_ clock.Time, r *root.Root) { r.Inherit(all) })
 			s.offerUnrecordedTime()
 		}
-		if began := time.Now(); wanted && began.After(nextYield) {
+		awaited = awaited && s.jobs.Whole() == nil // dates wait for a pass that finds no news
+		if began := time.Now(); wanted && (awaited || began.After(nextYield)) {
 			s.offerKeptRecords()
 			s.offerProofs(&taken)
 			s.offerReadings()

@@ -200,3 +200,26 @@ func TestAListThatIsRepeatedIsNotOvertakenByItsOwnParts(t *testing.T) {
 		t.Error("the repeat has started no job")
 	}
 }
+
+// After a restore a node vouches only for the job that it served, so the book must know which that was.
+func TestTheBookRanksTheJobsOfALongListAsTheirNodesDo(t *testing.T) {
+	d := newDated(t)
+	list := listOf()
+	for i := range 30 {
+		list.Jobs = append(list.Jobs, ListedJob{Name: fmt.Sprint("j", i), Nodes: seven.Nodes})
+	}
+	list.At = atSecond(10)
+	a := NewAbridger(list, MaxNodes, 0)
+	for a.step = 1; !a.Done(); {
+		if part := a.Step(d.State); part != nil {
+			d.do(10, *part)
+		}
+	}
+	d.do(10, a.Rest())
+	jobs := d.Node("n001").seat.Jobs()
+	for i, j := range jobs[1:] {
+		if older, newer := d.Book().RunsOf(jobs[i].Name)[0], d.Book().RunsOf(j.Name)[0]; older.Order >= newer.Order {
+			t.Fatalf("%s has the order %d, and %s, which is newer, %d", older.ID, older.Order, newer.ID, newer.Order)
+		}
+	}
+}

@@ -156,6 +156,9 @@ func (s *State) evidenceOf(end *Request) billing.Evidence {
 func (s *State) placementOf(j *Job) bookkeeping.JobChange {
 	p := j.Placement()
 	p.Stakes = bookkeeping.StakesOf(j.Shares, s.NumbersOf)
+	if order, listed := s.jobChanges.listOrder[j.Name]; listed && s.Format() >= Format7 {
+		p.Order = order
+	}
 	placed := bookkeeping.JobChange{Placement: p, Crowded: s.jobChanges.Crowded[j.Name], Renamed: j.Started == s.Revision}
 	if line := s.jobChanges.crowdedLines[j.Name]; line != "" {
 		placed.Listed, placed.Within = true, s.NumbersOf(line)

@@ -46,7 +46,7 @@ type capturedBook struct {
 
 func captureBook(book *billing.Book) capturedBook {
 	img := book.Image()
-	return capturedBook{Head: encode(img.Head), Runs: billing.Cloned(img.Runs), room: img.RoomNeeded(), flooded: book.Format7 && book.IsFlooded()}
+	return capturedBook{Head: encode(img.Head), Runs: billing.Cloned(img.Runs), room: img.RoomNeeded(), flooded: book.Format7 && book.IsLarge()}
 }
 
 // encodeInto takes enough room at once. Growing a buffer this large would hold up the whole process, for as long

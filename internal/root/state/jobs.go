@@ -30,6 +30,7 @@ type JobChanges struct {
 	Ends map[string]int64 // as in the ListNotes of a list
 
 	crowdedLines map[string]string // the nodes that a list names for a job that is Crowded
+	listOrder    map[string]int    // billing.Run.Order, for the jobs that a list has started
 }
 
 // JobChanges returns those of the last entry that was applied.

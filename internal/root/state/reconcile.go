@@ -68,9 +68,10 @@ func (s *State) planReconcile(r *Request) (func(), *Refusal) {
 				s.jobChanges.NoteCrowded(name)
 			}
 		}
-		s.jobChanges.crowdedLines = plan.crowded
+		s.jobChanges.crowdedLines, s.jobChanges.listOrder = plan.crowded, make(map[string]int, len(plan.starts))
 		for _, j := range plan.starts { // the last line first, so each goes behind those before it
 			s.startJob(j, min(asOf, s.Revision-1))
+			s.jobChanges.listOrder[j.Name] = -int(j.Tag) // tags rise, also from one part to the next
 		}
 	}
 	if r.Notes.Abridged.Part {

@@ -105,6 +105,8 @@ Most of these entries patch the design of f1db4f7, in which every root worked ou
 - [Upgraded clusters misjudged which records were lost](lost-periods-after-upgrade.md)
 - [A job's oldest shares were replaced by later ones](many-changes-bill-the-wrong-share.md)
 - [A job at a registered maximum was recorded as waiting for watts](max-recorded-as-catching-up.md)
+- [A month's end dropped the gap of a run that nobody saw](months-end-drops-a-lost-runs-gap.md)
+- [A month's end made the book forget an outage](months-end-forgets-an-outage.md)
 - [A month's end forgot runs before they were counted](months-end-forgets-uncounted-jobs.md)
 - [A job that changes partition counts as none in the second](moved-job-counts-as-none.md)
 - [A job that moved or ran again was billed wrongly after a restore](moved-jobs-through-a-restore.md)
@@ -155,6 +157,7 @@ Most of these entries patch the design of f1db4f7, in which every root worked ou
 - [A restore that lost every list billed a job past its end](restore-loses-every-list.md)
 - [Restoring a backup of 0.3.0 lost the jobs that had started since](restore-of-last-release-loses-new-jobs.md)
 - [A restore of many jobs revived them again and again](restore-of-many-jobs-never-settles.md)
+- [After a restore, every sharer from a long list kept a gap](restore-of-many-sharers-leaves-gaps.md)
 - [A restore shrank the record of a job that had grown](restore-shrinks-grown-record.md)
 - [After a restore, a job lost its bill to a doubt about an earlier one](restore-unbills-the-job-after-a-shrunk-one.md)
 - [After a restore, a job lost its bill to a doubt about an earlier one](restore-unbills-the-job-after-a-shrunk-one.md)
@@ -206,6 +209,7 @@ Most of these entries patch the design of f1db4f7, in which every root worked ou
 - [The search for a job's peak ended too soon](survey-ends-too-soon.md)
 - [Tallies were acknowledged before they were on disk](tallies-acknowledged-too-soon.md)
 - [Energy was dropped for good](tallies-unacknowledged.md)
+- [Three bounds changed bills with no word](three-bounds-were-silent.md)
 - [Time throttled was wrong where a node heard late of a start or an end](throttled-at-edges.md)
 - [A throttled job was called free, and its withheld energy was a guess](throttled-job-called-free.md)
 - [A job that was suspended twice paid on in a hall that it had left](twice-paused-then-shrunk-pays-until-list.md)
