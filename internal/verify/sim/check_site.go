@@ -61,6 +61,7 @@ type watchedHall struct {
 
 	distrusted clock.Time // when one of its devices last disobeyed, or was in quarantine
 	mostKept   recentMost // of what no cut at the site could take from it
+	mostBase   recentMost // a lower base has the time of a lowering, also for a raise that was under way
 }
 
 // onCommit is an observer of entries alone.

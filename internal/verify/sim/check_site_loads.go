@@ -171,7 +171,7 @@ func (c *siteChecker) checkOverdueLoads(grace time.Duration) {
 		if h.hasDistrustedDevice() {
 			h.distrusted = c.now
 		}
-		kept := min(base, h.theCap().bounds)
+		kept := min(h.mostBase.follow(c.now, grace, base), h.theCap().bounds)
 		switch {
 		case c.now < h.apart.Add(grace): // the site can neither learn of its loads, nor take back the room that it has given them
 			own = min(own, max(e.Hall.Base-uncut, 0))
