@@ -21,12 +21,15 @@ type Promise struct {
 func (p Promise) name() string { return p.Limit }
 
 // promise comes before a limit is saved, and at each start of a daily one. No change ends a promise. One that is lowered beyond
-// its room keeps the old promise until it is applied, since its change is not called enforced before.
+// its room keeps the old promise, so that no change begins to hold nodes back outside its hours. If they are held back already,
+// the promise of a daily limit follows the lowering once that is applied.
 func (s *State) promise(l *NamedLimit) {
-	sc := &s.Schedule
-	switch p, found := find(sc.Promises, l.Name); {
+	sc, ahead := &s.Schedule, s.prospects()
+	p, found := find(sc.Promises, l.Name)
+	follows := found && l.touches(sc.Window) && l.comesAgain(sc.Window)
+	switch {
 	case s.Format() < Format7:
-	case found && l.Lowest(sc.Window) <= l.Watts || !s.prospects().mayBeBroken(l):
+	case !ahead.mayBeBroken(l), follows && ahead.mayBeBroken(&NamedLimit{Circuit: l.Circuit, Watts: p.Watts}):
 		sc.Promises = with(sc.Promises, Promise{l.Name, l.Watts, p.Taken})
 	case found:
 		sc.Promises = with(sc.Promises, Promise{l.Name, max(l.Watts, p.Watts), p.Taken})

@@ -175,3 +175,12 @@ func TestNoChangeOfADailyLimitEndsItsPromise(t *testing.T) {
 		})
 	}
 }
+
+func TestALoweredLimitHoldsNobodyBackOutsideItsHours(t *testing.T) {
+	s := newHoldScript(t, "n1", datasheet.KeepSetting)
+	s.enforce(state.Request{Kind: state.AddLimit, Name: "peak", Watts: 4*lowest + 2000, Times: dailyFrom(s.wallTime().Add(12*time.Second), 3)})
+	s.wait(12 * time.Second)
+	s.enforce(state.Request{Kind: state.ChangeLimit, Name: "peak", Watts: 4*lowest + 800, Times: &state.Times{}})
+	s.wait(6 * time.Second)
+	s.demandOfPair(1, 2000)
+}
