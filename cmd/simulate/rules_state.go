@@ -30,6 +30,7 @@ var stateRules = []rule{
 	{"a hall's base pays no fallback that its holds may keep", "root/state/credits.go", " && left >= s.prospects().keptAboveFloors(nil)", ""},
 	{"a joining waits for the room of the hall's fallbacks", "root/state/tie.go", "s.FallbacksAwaitSite() || ", ""},
 	{"freed room goes first to loads that no hall can pay", "root/hallloads.go", "min(owed+max(room-allOwed, 0), room)", "max(room, 0*owed)"},
+	{"a site lends no load that a hall's silent nodes keep it from paying", "root/hallloads.go", " && e.whole().use.Stuck <= e.Held", ""},
 	{"a site counts the loads of a restored hall", "root/hallloads.go", "e.tenure.rival.loads.WhenSilent)", "0)"},
 	{"a hall's floor beside a quarantine waits for its cuts", "root/offers/loan.go", "room -= l.books.lent.Watts", "room -= 0"},
 	{"and for a loan that covers both", "root/offers/loan.go", "l.newest.watts >= l.books.lent.Loan", "true"},

@@ -93,3 +93,24 @@ func TestASiteCountsTheLoadsOfARestoredHallThatAwaitsItsConfirmation(t *testing.
 		t.Errorf("the site counts %+v", d.state.Schedule.LoadsOf(ping.Hall))
 	}
 }
+
+// The load has room now, but none beside the site's own fallback, so the hall is to pay it.
+func TestASiteCountsALoadThatAHallsSilentNodesKeepItFromPaying(t *testing.T) {
+	for silent, counted := range map[power.Watts]power.Watts{0: 0, 1000: 1000} {
+		d, ping := meteredSite(1)
+		d.tellTime()
+		ping.Unpaid = ping.Loads.Counted
+		d.ping(ping)
+		terms := state.LoadTerms{TTL: new(int64(600)), Fallback: new(power.Watts(7000))}
+		d.save(state.Request{Kind: state.SetLoad, Name: "pumps", Terms: terms})
+		e := d.leader.enclaves[0]
+		e.whole().use.Stuck = e.Held + silent
+		paid := d.state.CreditOf(e.Name).Paid
+		for _, changed := range d.leader.changedHallLoads(d.now) {
+			paid = changed.Credit.Paid
+		}
+		if ping.Loads.Counted-paid != counted {
+			t.Errorf("with %v stuck above its loan, the hall is taken to pay %v", silent, paid)
+		}
+	}
+}

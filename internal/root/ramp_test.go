@@ -12,13 +12,17 @@ import (
 	"wattlease/internal/root/state"
 )
 
-// newRampDesk has a ramp of 1 W a second, and a cap with 8 kW of headroom. The enclave holds its 2 kW, and cannot move them.
-func newRampDesk() *desk {
-	d := newDesk(datasheet.Ideal)
+func (d *desk) tellTime() {
 	d.config.Time = func() (consensus.Time, bool) {
 		now := time.Unix(calendar.First, int64(d.now))
 		return consensus.Time{Earliest: now, Latest: now}, true
 	}
+}
+
+// newRampDesk has a ramp of 1 W a second, and a cap with 8 kW of headroom. The enclave holds its 2 kW, and cannot move them.
+func newRampDesk() *desk {
+	d := newDesk(datasheet.Ideal)
+	d.tellTime()
 	d.save(state.Request{Kind: state.SetRamp, Ramp: 60})
 	d.save(state.Request{Kind: state.SetFeed, Watts: 10_400})
 	d.save(state.Request{Kind: state.SetCap, Watts: 10_400})

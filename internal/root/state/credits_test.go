@@ -22,3 +22,13 @@ func TestACreditRisesOnlyIntoWattsThatNobodyHolds(t *testing.T) {
 	l.apply(Command{Update: &Update{HallLoads: []HallLoads{{"a", wire.Loads{Metered: 500, Counted: 500, WhenSilent: 500}, CreditUpdate{Watts: 500}}}}})
 	l.is("it gets what is free", l.CreditOf("a").Published.Watts == 100)
 }
+
+// The ceiling stays as it is, since the load does.
+func TestAFreedCreditIsAFallThatTheSensorsMustShow(t *testing.T) {
+	l, loads := newSite(t), wire.Loads{Metered: 500, Counted: 500, WhenSilent: 500}
+	l.apply(Command{Update: &Update{HallLoads: []HallLoads{{"a", loads, CreditUpdate{Watts: 500}}}}})
+	l.apply(Command{Update: &Update{HallLoads: []HallLoads{{"a", loads, CreditUpdate{Held: 500}}}}})
+	l.is("nothing falls while the hall may count on it", l.LastFall() < l.Revision)
+	l.apply(Command{Update: &Update{HallLoads: []HallLoads{{"a", loads, CreditUpdate{}}}}})
+	l.is("it falls once the hall has given it up", l.LastFall() == l.Revision)
+}

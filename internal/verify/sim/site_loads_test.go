@@ -305,28 +305,6 @@ func TestACreditPassesToAnotherHallOnlyOnceTheSensorsShowTheCuts(t *testing.T) {
 	}
 }
 
-// The site's ceiling has fallen, and that is proven, long before east hears that it must pay.
-func TestACreditThatIsFreedLateStillWaitsForTheSensors(t *testing.T) {
-	s := newSiteScript(t, "bmc", 0)
-	s.enforce(state.Request{Kind: state.SetBase, Name: s.west.name, Watts: 4 * lowest})
-	s.leaveAboveBases(700 - hallSpare)
-	s.enforceLoad(s.east, 700)
-	s.wait(loweringLimit)
-	s.reach(hallBase, 4*lowest)
-	lift := s.lose(func(_, to *process, m wire.Message) bool {
-		_, tellsCredit := m.(*wire.CeilingForHall)
-		return tellsCredit && to.w == s.east.world
-	})
-	reading := s.read(s.west, 700)
-	s.wait(2 * loweringLimit)
-	for _, n := range s.east.world.nodes[:4] {
-		s.east.disobey(n)
-	}
-	if lift(); s.isEnforcedIn(s.west, reading) {
-		t.Fatal("it is called enforced")
-	}
-}
-
 func TestTheCreditOfAHallThatKeepsNoneIsFreedOnlyOnceItMustHaveHeard(t *testing.T) {
 	s := newSiteScript(t, "ideal", 0, func(s *siteScript) { s.east.upgradedAt = clock.Never })
 	s.enforce(state.Request{Kind: state.SetBase, Name: s.west.name, Watts: 4 * lowest})
