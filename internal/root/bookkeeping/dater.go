@@ -89,6 +89,7 @@ type KnownRun struct {
 	Resumed                   bool // it was said to go on from a suspension
 	Late, Kept, Unfinished    bool // as in stretch
 	LateStart, LateEnd        bool // likewise
+	Copied                    bool // only a root's file had it
 	EndGuessed, Final         bool
 }
 
@@ -100,7 +101,7 @@ func RunsOf(book *billing.Book, id string) (runs []KnownRun) {
 		if known.Late = book.IsAddedToLostTime(r); r.Ended != 0 {
 			known.Ended = book.DateOf(r.Until)
 		}
-		known.LateStart, known.LateEnd = r.LateStart, r.CopiedAt != 0 && r.Outdated.Gap > 0
+		known.Copied, known.LateStart, known.LateEnd = r.CopiedAt != 0, r.LateStart, r.CopiedAt != 0 && r.Outdated.Gap > 0
 		if r.Undated.Length() > 0 {
 			known.UndatedFrom, known.UndatedUntil = book.DateOf(r.Undated.From), book.DateOf(r.Undated.Until)
 		}

@@ -43,6 +43,7 @@ func (l *LastList) noteDated(jobs []Line, period Interval) {
 // List is what a scheduler's list says of times, with what it has done to the jobs. Its maps are as in the request.
 type List struct {
 	Last         LastList           // is zero if no earlier list is known
+	Kept         LastList           // in its place after a recovery: the last that the backup had. What it said of earlier time still holds
 	Over         map[string]*Job    // the jobs that this list has ended
 	Newer        map[string]bool    // those that a notice has started since it was made
 	WasSuspended map[string]Waiting // at the last list, and not resumed by a notice since
@@ -174,7 +175,7 @@ func (d *listDater) addForgottenTime(t *timeline, began int64) {
 
 // lastKnown returns the date up to which a list or accounting has said what a job did.
 func (d *listDater) lastKnown(id string) int64 {
-	return max(d.Last.At, d.Last.Dated[id], d.knownSince())
+	return max(d.Last.At, d.Last.Dated[id], d.Kept.At, d.Kept.Dated[id], d.knownSince())
 }
 
 // mayHaveResumed takes a job that was suspended. A scheduler that gives totals has none for a job that it has requeued. One that was still suspended by hand is then held.
@@ -187,8 +188,11 @@ func (d *listDater) mayHaveResumed(id string) bool {
 func (d *listDater) applyEnd(t *timeline, end, began int64) (until int64) {
 	end = t.asEnd(end)
 	if _, isSuspended := d.suspended[t.line.Name]; t.runsNow() || isSuspended && began > end { // it was requeued, and has started again
+		if d.followsRecovery() {
+			t.giveWayToFiles(end)
+		}
 		t.end(end, cmp.Or(began, d.At))
-		if i := startingAt(t.runs, began); i >= 0 && !t.runsNow() && !t.isBooked(t.runs[i]) && d.Format5 {
+		if i := startingAt(t.runs, began); i >= 0 && (!t.runsNow() || d.Format7) && !t.isBooked(t.runs[i]) && d.Format5 {
 			t.runs[i].key, t.runs[i].line = 0, new(t.line) // it is no part of the old run, and may have other nodes
 		}
 		return d.At
@@ -233,17 +237,21 @@ func (d *listDater) applyTotal(t *timeline, began, until int64) {
 			began = run.From
 		}
 	}
-	switch before, listed := d.Last.Ran[id]; {
-	case began > d.Last.At && (d.Last.At != 0 || began >= d.knownSince()):
+	last := d.Last
+	if d.Kept.At != 0 && max(began, d.knownSince()) <= d.Kept.At {
+		last, period.From = d.Kept, d.Kept.At
+	}
+	switch before, listed := last.Ran[id]; {
+	case began > last.At && (last.At != 0 || began >= d.knownSince()):
 		period.From = began
 	case listed:
 		ran -= before
-	case began != 0 && d.Last.At != 0: // it had never been suspended by then
-		ran -= d.Last.At - began
+	case began != 0 && last.At != 0: // it had never been suspended by then
+		ran -= last.At - began
 	default:
 		return
 	}
-	if dated := between(period.From, min(d.Last.Dated[id], until)); dated.length() > 0 && t.timeWithin(dated) <= ran+dateSlack {
+	if dated := between(period.From, min(last.Dated[id], until)); dated.length() > 0 && t.timeWithin(dated) <= ran+dateSlack {
 		period.From, ran = dated.Until, ran-t.timeWithin(dated)
 	}
 	_, isSuspended := d.suspended[id]

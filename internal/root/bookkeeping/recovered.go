@@ -32,6 +32,16 @@ func (t *timeline) untangle(period Interval) {
 	slices.SortStableFunc(t.runs, func(a, b stretch) int { return cmp.Compare(a.From, b.From) })
 }
 
+// giveWayToFiles takes the date at which a list says that a job was requeued. If files have its runs since then, none of that time is the backup's run's.
+func (t *timeline) giveWayToFiles(requeued int64) {
+	isLater := func(run KnownRun) bool { return run.Copied && run.Started+run.Stepped >= requeued }
+	if !slices.ContainsFunc(t.known, isLater) {
+		return
+	}
+	t.untangle(between(requeued, t.At))
+	t.runs = slices.DeleteFunc(t.runs, func(run stretch) bool { return run.key != 0 && !t.isBooked(run) && !run.isOpen() })
+}
+
 // dropEmptyGuesses comes after the dates for a period. A run that has no time, and that those have given none, has then had none.
 func (t *timeline) dropEmptyGuesses(period Interval) {
 	for _, old := range t.booked {

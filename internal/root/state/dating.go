@@ -98,6 +98,8 @@ func (s *State) listOf(r *Request, ended []*Job) *bookkeeping.List {
 	}
 	if s.Runs.LastList.Epoch == s.Epoch {
 		list.Last = s.Runs.LastList
+	} else if s.Format() >= Format7 {
+		list.Kept = s.Runs.LastList
 	}
 	for _, j := range ended {
 		if !s.jobChanges.Crowded[j.Name] || s.jobs[j.Name] != nil {
