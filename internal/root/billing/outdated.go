@@ -36,13 +36,13 @@ func (b *Book) filed(i *Inheritance) Period {
 	return Period{from, from + max(i.Lasted, 1)}
 }
 
-// gainsFiledBy reports whether an inheritance is news for Run.Filed. A record knows better than a copy.
+// gainsFiledBy reports whether an inheritance is news for Run.Filed. A record knows better than a copy, and an older file may bring another.
 func (b *Book) gainsFiledBy(i *Inheritance) bool {
 	r, epoch := b.Find(i.Key), max(i.Epoch, i.Number>>32)
 	if !b.Format7 || r == nil || epoch == 0 || epoch == b.LastRecord>>32 || r.Saved != nil && r.Saved.Number == i.Number && r.Revival == nil {
 		return false
 	}
-	return r.Filed == Period{} || i.Number != 0 && r.Filed != b.filed(i)
+	return r.Filed == Period{} || i.Number != 0 && (r.Filed != b.filed(i) || r.Outdated.Shared != i.Shared)
 }
 
 func (b *Book) takeFiled(i *Inheritance) {

@@ -63,7 +63,7 @@ func (b *Book) DateStakes(r *Run, stakes []Stake, from, until int64, reach Reach
 	}
 	if b.Format7 && b.Inheriting() && len(r.Stakings) > 0 && len(stakes) > 0 {
 		_, changed := withStakes(r.Stakings, stakes, p)
-		r.Outdated.Restaked = r.Outdated.Restaked.covering(changed.common(r.Period))
+		r.Outdated.Restaked = r.Outdated.Restaked.covering(changed.within(r.Period))
 	}
 	b.setStakes(r, stakes, p)
 }

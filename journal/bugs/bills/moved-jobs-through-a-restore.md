@@ -24,6 +24,7 @@ These came from the simulator's billing seeds, and `rare-bills-after-restores`:
 | 981002762, 982001114 | A kept record's gap stood beside a fuller record | It is filled if dates have named all guests, or if the lost time cannot explain it |
 | 981002966 | With no list at all, a piece before a month's end was never doubted | It is doubted from its start |
 | 982001438 | A dated copy was asked for by its grants, which had never named the job | A file and dates together need no grants |
+| 982002194 | An older record turned up after the book had looked at another of the same run | The book looks again |
 
 **`sharers-through-a-restore`.** Grants name one job of a node, so nothing vouched for the others. A repeated notice or a list is now believed if the kept files have the job with no end.
 That is wrong only if it ended in the last seconds before the crash, or unnoticed, and began again on the same nodes before any list. Dates then correct it.
