@@ -54,6 +54,7 @@ Most of these entries patch the design of f1db4f7, in which every root worked ou
 - [Jobs' records took a recovery's epoch for its date](epoch-dates-runs.md)
 - [One distant root blocked usage and backups after a restore](far-root-blocks-records.md)
 - [A fast clock on Slurm's controller wiped a bill](fast-controller-wipes-bill.md)
+- [The first list after a restore wiped a bill, or doubled a rerun](first-list-after-a-restore.md)
 - [The first list hid the time that its jobs had already run](first-list-hides-earlier-time.md)
 - [One flipped bit deleted every job's record](flipped-bit-in-records.md)
 - [A foreign root's records were copied, and waited for](foreign-roots-records.md)
