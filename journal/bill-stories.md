@@ -19,4 +19,6 @@ A story holds each job's bill in each month to the truth: within 1% and 10 ms a 
 
 **Cost.** A record of a job with a share is about 9 bytes longer. A start that only a list gave is now moved by a date within 1.5 s too, which leaves one more empty record.
 
+**Left.** Of 900 stories from 5000, three fail, by 1 to 3 kJ. In 5047 a share changes unnoticed and the agents restart. In 5319 a second restore's date is drawn to an edge that the first had made. In 5875 dates come before any list, for a rerun that has gained a node.
+
 **Wrong guess.** I dropped a run's empty guess after the timeline's other corrections. At a month's end that ended the first piece again (story 2254).

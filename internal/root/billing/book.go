@@ -233,7 +233,8 @@ func (b *Book) Place(p Placement, date int64) *Run {
 		b.LastRun, at = b.LastRun+1, b.timeOf(p.Started)
 		r = &Run{Label: Label{Key: p.Key}, Serial: b.LastRun, Tag: p.Tag, Resumed: p.Repeat, Order: p.Order, Period: Period{at, Forever}}
 		r.Repeat = slices.ContainsFunc(b.byID[p.ID], func(other *Run) bool { return other.Owner.MayBe(p.Owner) })
-		if r.LateStart = b.Format7 && (p.Unannounced || at == b.KnownSince); at < b.KnownSince {
+		goesOnFrom := func(other *Run) bool { return other.Until == at && (other.CopiedAt != 0 || other.Unfinished) } // a file's last moment, or that of some dates
+		if r.LateStart = b.Format7 && (p.Unannounced || at == b.KnownSince || slices.ContainsFunc(b.byID[p.ID], goesOnFrom)); at < b.KnownSince {
 			r.UnknownBefore = b.unknownBefore(p, at)
 		}
 		if b.insert(r); b.Format7 {

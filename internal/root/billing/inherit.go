@@ -242,6 +242,7 @@ func (b *Book) adopt(r *Run, kept Inheritance) {
 			b.End(r, own.Ended, Dated)
 		}
 	}
+	b.withdrawPart(r, kept.Ended)
 	r.Saved = &kept.Record
 	b.note(r)
 }

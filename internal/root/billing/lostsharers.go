@@ -83,6 +83,7 @@ func (b *Book) recordWithDoubts(r *Run) Record {
 	record.Afterwards, record.Unfinished = r.afterwards(), r.Unfinished
 	b.doubtShares(r, r.Period, &record)
 	for part := record.Afterwards; part != nil; part = part.Afterwards {
+		part.LateStart = b.Format7
 		b.doubtShares(r, Period{r.Until - part.Lasted, r.Until}, part)
 	}
 	return record

@@ -29,7 +29,7 @@ func TestStories(t *testing.T) {
 // Each of these once had a wrong bill, of another kind.
 func TestStoriesThatOnceFailed(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []uint64{53, 58, 63, 68, 80, 90, 104, 118, 137, 150, 162, 174, 182, 225, 239, 250, 272, 298, 304, 308, 329, 331, 354, 359, 384, 389, 538, 548, 662, 747, 788, 833, 973, 2254, 2320, 2325} {
+	for _, seed := range []uint64{53, 58, 63, 68, 80, 90, 104, 118, 137, 150, 162, 174, 182, 225, 239, 250, 272, 298, 304, 308, 329, 331, 354, 359, 384, 389, 538, 548, 662, 747, 788, 833, 973, 2254, 2320, 2325, 5209, 5269, 5807} {
 		checkStory(t, drawStory(seed))
 	}
 }

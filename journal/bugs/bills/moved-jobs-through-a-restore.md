@@ -8,12 +8,12 @@
 | `restore-stretches-a-run-over-its-next-month`, 359 | An empty piece with a guessed end kept the dated run from being cut again | The cut takes that piece's place |
 | `restored-rerun-goes-back-to-its-old-node`, 150; 973, with no restore | A backup or a month's end carried an old run on into the job's next, with its old nodes | A piece vouches only for the run that it can have come from, and dates give the later run its nodes |
 | 53, 58, 80, 747 | The backup's run and a file's later one had the same time | Dates have each run give way to any that began later |
-| 118, 182, 329 | A kept record stood unless dates had shortened it, though the job's other runs had followed them | A run that is dated from the backup on overrules its kept record, and its part after the restore is withdrawn |
+| 118, 182, 329, 5209 | A kept record stood unless dates had shortened it, though the job's other runs had followed them | A run that is dated from the backup on overrules its kept record, and its part after the restore is withdrawn |
 | 137, 272, 304, 239 | A kept sum stood though dates had changed its nodes, its share or its neighbours | Each of those marks it. A record now has its share |
 | 174, 250, 389, 548, 662, 788 | The time of a copy was put on the run's last nodes, or on all that it ever had | It stays on the copy's, until dates place it |
 | 538 | A sum that was set aside came back with the share of a neighbour that had ended | It comes back only if the neighbours' times still fit |
 | 354, 384 | A shared record was spread evenly over the runs that dates had cut from it | Each gets only what is sure |
-| 63, 68, 162, 225, 331, 833 | A date was drawn to an edge that no notice had given, or a share reached past a resize | Only notices draw dates, and a record says whether it had them |
+| 63, 68, 162, 225, 331, 833, 5269, 5807 | A date was drawn to an edge that no notice had given, or a share reached past a resize | Only notices draw dates, and a record says whether it had them |
 
 These came from the simulator's billing seeds, and `rare-bills-after-restores`:
 
