@@ -18,6 +18,9 @@ const (
 	// An operator's test holds a load for testPatience and patientTurns turns, which is about twice what a sound load needs to decide it.
 	testPatience, patientTurns = 40 * time.Second, 5
 
+	// It waits noisyPatience times as long while the load is at its setting, and a noisy sensor needs more readings.
+	noisyPatience = 8
+
 	// It then lets that job go for firstPause, and each later time for twice as long.
 	firstPause, mostDoublings = 2 * time.Minute, 6
 )
@@ -59,7 +62,11 @@ func (n *member) limitHold(now clock.Time, r *wire.Report) {
 	case paused && now >= s.resumes:
 		s.resumes = 0
 	case n.testing() && s.tested && !s.rests && loaded:
-		if s.held += min(now.Sub(s.heard), lease.NodeTerm); s.held > testPatience+patientTurns*n.turn() {
+		spent := min(now.Sub(s.heard), lease.NodeTerm)
+		if r.Averaging {
+			spent /= noisyPatience
+		}
+		if s.held += spent; s.held > testPatience+patientTurns*n.turn() {
 			s.held, s.pauses, s.resumes = 0, s.pauses+1, now.Add(firstPause<<min(s.pauses, mostDoublings))
 		}
 	}

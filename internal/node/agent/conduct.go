@@ -153,10 +153,10 @@ func (c *conduct) suspect(covered uint64, sensed bool) {
 func (c *conduct) isTested() bool { return c.testedAt != 0 && !c.proven }
 
 // decide ends the test if enough parts have passed. It is not called while one that was caught has yet to.
-func (c *conduct) decide(limited uint64) {
+func (c *conduct) decide(at clock.Time, limited uint64) {
 	followed := c.trial.followed()
 	partly := followed != limited
-	if followed == 0 || limited == 0 || c.trial.awaitsBusyPart() || partly && c.untested && !c.blame.named {
+	if followed == 0 || limited == 0 || c.trial.awaitsBusyPart(at) || partly && c.untested && !c.blame.named {
 		return
 	}
 	c.untested, c.proven, c.partly, c.peaks, c.blame = false, true, partly, 0, blame{}

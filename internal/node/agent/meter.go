@@ -191,7 +191,7 @@ func (m *meter) test(at clock.Time, reach time.Duration) {
 		parts = device.Parts{}
 	}
 	if c.trial.observe(rating, at, parts) && !m.untested {
-		c.decide(parts.Limited)
+		c.decide(at, parts.Limited)
 	}
 }
 

@@ -216,3 +216,15 @@ func TestAStepLastsWhileAPartsNoiseIsAveraged(t *testing.T) {
 		t.Error("the step is over")
 	}
 }
+
+func TestAPartThatIsHeldOnlyAtTheFloorGetsNoOtherStep(t *testing.T) {
+	b := newBench()
+	b.testFor(5*time.Second, func(setting power.Watts) {
+		if b.obeyWith(0b011)(setting); setting == 1200 {
+			b.reading.Parts.Held = 0b111
+		}
+	})
+	if !b.last().Passed || !b.last().Partly {
+		t.Errorf("%+v", b.last())
+	}
+}

@@ -192,8 +192,8 @@ func (a *Agent) send(now clock.Time, renew bool) {
 		Obeying: w.obeying(now), Unsure: now < w.sure(), Fell: fallUnheard,
 		Departing: departing, Excused: departing && !a.meter.conduct.overdrawn(), Within: a.meter.conduct.within, OnTrial: a.OnTrial(),
 		Passed: a.meter.conduct.proven && a.meter.conduct.testedAt != 0, Partly: a.meter.conduct.proven && a.meter.conduct.partly,
-		Peaking: a.meter.conduct.keepsPeaking(),
-		Awaits:  a.grant.Seq + 1, Missed: a.missed, Above: a.meter.above(now, w.highestFloor()+holding),
+		Peaking: a.meter.conduct.keepsPeaking(), Averaging: a.meter.conduct.isTested() && a.meter.conduct.trial.averaging,
+		Awaits: a.grant.Seq + 1, Missed: a.missed, Above: a.meter.above(now, w.highestFloor()+holding),
 		Tallies: r.Tallies[:0], Counters: r.Counters[:0], Lapses: a.lapses.report(now, r.Lapses[:0]), Withheld: a.meter.withheld, SensorFailed: a.meter.sensorFailed(),
 	}
 	r.Unreplaced, r.Keeps, r.KeptFrom = w.unreplaced(r.Holding), w.kept() > 0, w.keptFrom()

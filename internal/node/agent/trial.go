@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"time"
 
 	"wattlease/internal/base/clock"
@@ -17,21 +18,24 @@ import (
 // longestRest bounds the time between two steps down. The rests grow, so that a test which a load cannot decide costs few writes.
 const longestRest = 30 * time.Second
 
-// mostTries is how many steps down a part gets that has been at its limit, before it is taken for idle. One stall of its load can spoil a step.
-const mostTries = 3
+// retryFor is for how long after the first step down a busy part may get another, before it is taken for idle. One stall of its
+// load can spoil a step. With more, a slow device's test would outlast the time for which its manager holds a job.
+const retryFor = 20 * time.Second
 
 // trial is one test of the device.
 type trial struct {
-	floor   power.Watts
-	lowers  bool        // the next grant is to be used only for its floor
-	asked   power.Watts // of the device
-	askedAt clock.Time
-	tries   int        // how often it has stepped down
-	tried   clock.Time // when it last did
+	floor     power.Watts
+	lowers    bool        // the next grant is to be used only for its floor
+	asked     power.Watts // of the device
+	askedAt   clock.Time
+	tries     int        // how often it has stepped down
+	tried     clock.Time // when it last did
+	began     clock.Time // and first
+	averaging bool       // some part needs more readings, by the last
 
 	whole      proof.Proof // of a device that has no parts
 	held       uint64      // the parts that were at their limits in the last reading
-	busy       uint64      // and in any
+	busy       uint64      // and in any under the test's upper setting
 	disturbed  clock.Time  // when one last left its limit
 	rose, fell uint64      // the parts that have followed a step, as in device.Parts
 }
@@ -44,7 +48,7 @@ func (t *trial) setting(now clock.Time, g *wire.Grant) power.Watts {
 	}
 	if setting != t.asked {
 		if t.asked, t.askedAt = setting, now; t.lowers && setting == t.floor {
-			t.tries, t.tried = t.tries+1, now
+			t.tries, t.tried, t.began = t.tries+1, now, cmp.Or(t.began, now)
 		}
 	}
 	return setting
@@ -66,9 +70,11 @@ func (t *trial) observe(r proof.Rating, at clock.Time, parts device.Parts) (step
 	if t.held&^parts.Held != 0 { // A guard may share the setting out anew, and the parts then need their time again.
 		t.disturbed = at
 	}
-	t.held, t.busy = parts.Held, t.busy|parts.Held
+	if t.held, t.averaging = parts.Held, parts.Averaging != 0; t.asked > t.floor {
+		t.busy |= parts.Held
+	}
 	wait := r.Reach + proof.Dwell
-	if parts.Averaging != 0 || !allHeld && at.Sub(max(t.askedAt, t.disturbed)) <= wait && at.Sub(t.askedAt) <= 3*wait {
+	if t.averaging || !allHeld && at.Sub(max(t.askedAt, t.disturbed)) <= wait && at.Sub(t.askedAt) <= 3*wait {
 		return false
 	}
 	rested := t.tries == 0 || at.Sub(t.tried) >= min(r.Reach<<min(t.tries-1, 16), longestRest)
@@ -80,4 +86,6 @@ func (t *trial) observe(r proof.Rating, at clock.Time, parts device.Parts) (step
 func (t *trial) followed() uint64 { return t.rose & t.fell }
 
 // awaitsBusyPart reports whether a part that has missed a step is to get another.
-func (t *trial) awaitsBusyPart() bool { return t.busy&^t.followed() != 0 && t.tries < mostTries }
+func (t *trial) awaitsBusyPart(at clock.Time) bool {
+	return t.busy&^t.followed() != 0 && at.Sub(t.began) < retryFor
+}

@@ -23,6 +23,8 @@ const (
 	near = 0.02
 	// mostSamples bounds the wait for a noisy sensor. A step that needs more shows nothing.
 	mostSamples = 400
+	// fewestSamples show a sensor's scatter. So many span less than a quarter of it about twice in a million times.
+	fewestSamples = 12
 )
 
 // Sample is one reading of a part, or of a node that has one limit.
@@ -58,12 +60,20 @@ func (r Rating) isStep(from, to Sample) bool {
 }
 
 // noise returns how far the sensor's error can take a stretch's mean. Two of these add up to five standard deviations of a difference.
-func (r Rating) noise(s stretch) float64 { return r.Error * s.mean() * min(1, 2/math.Sqrt(s.count)) }
+func (r Rating) noise(s stretch) float64 { return r.scatter(s) * min(1, 2/math.Sqrt(s.count)) }
+
+// scatter returns how far one of a stretch's readings can be off. Many sensors are far steadier than their data sheets must assume.
+func (r Rating) scatter(s stretch) float64 {
+	if s.count < fewestSamples {
+		return r.Error * s.mean()
+	}
+	return min(r.Error*s.mean(), float64(s.highest-s.lowest+1)*3/4)
+}
 
 // needsMore reports whether a stretch is too short for a step of that size to stand out from the noise, and can become long enough.
 func (r Rating) needsMore(s stretch, size power.Watts) bool {
-	allowed, longest := float64(size)*3/8, stretch{sum: s.mean() * mostSamples, count: mostSamples}
-	return r.noise(s) > allowed && r.noise(longest) <= allowed
+	allowed := float64(size) * 3 / 8
+	return r.noise(s) > allowed && (s.count < fewestSamples || r.scatter(s)*2/math.Sqrt(mostSamples) <= allowed)
 }
 
 // follows reports whether the draw has gone at least half of a step's way, further than noise can take it, and in proportion to the limit.
@@ -80,13 +90,15 @@ func (r Rating) follows(from, to stretch) bool {
 
 // stretch is some samples that have the draw at its limit. Brief dips of the load between them are left out.
 type stretch struct {
-	Sample     // the last
-	began      clock.Time
-	sum, count float64
-	short      bool // the draw has dwelt there, but the sensor's noise calls for more samples
+	Sample          // the last
+	began           clock.Time
+	sum, count      float64
+	lowest, highest power.Watts
+	short           bool // the draw has dwelt there, but the sensor's noise calls for more samples
 }
 
 func (s *stretch) add(next Sample) {
+	s.lowest, s.highest = min(cmp.Or(s.lowest, next.Draw), next.Draw), max(s.highest, next.Draw)
 	s.Sample, s.began, s.sum, s.count = next, cmp.Or(s.began, next.At), s.sum+float64(next.Draw), s.count+1
 }
 

@@ -116,3 +116,15 @@ func TestAStepThatNoiseWouldAlwaysHideIsNotWaitedFor(t *testing.T) {
 		t.Error("it has passed")
 	}
 }
+
+func TestASteadySensorIsNotAveragedForAllOfItsStatedError(t *testing.T) {
+	var p Proof
+	for i := range 60 {
+		limit := []power.Watts{507, 500, 507}[i/20]
+		sample := Sample{At: clock.Time(0).Add(time.Duration(i+1) * 200 * time.Millisecond), Draw: limit - power.Watts(i%2), Limit: limit, Setting: limit}
+		p.Observe(Rating{Sensor: datasheet.Sensor{Error: 0.05}, Span: 60, Reach: 2 * time.Second}, sample)
+	}
+	if !p.Complete() {
+		t.Errorf("%+v", p)
+	}
+}

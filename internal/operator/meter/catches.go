@@ -43,8 +43,14 @@ func (m *Meter) hearCatches(now clock.Time, all catches, load, circuit string) {
 	if !known || word.Revision == m.heard || !m.IncludesNodes {
 		return
 	}
-	m.heard = word.Revision
-	switch at := now.Add(-(time.Duration(word.AgeMS) * time.Millisecond).Abs()); {
+	at := now.Add(-(time.Duration(word.AgeMS) * time.Millisecond).Abs())
+	if word.Revision < m.heard && m.mended != 0 && at < m.mended { // a restore has brought it back
+		return
+	}
+	if m.heard = word.Revision; word.Mended {
+		m.mended = at
+	}
+	switch {
 	case m.caught == nil && !word.Mended:
 		m.Resume(Catch{float64(word.MeterW), float64(word.NodesW), float64(word.OtherW)}, at)
 	case m.caught != nil && word.Mended && m.at < at:

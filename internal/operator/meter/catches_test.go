@@ -96,3 +96,25 @@ func TestACircuitsCatchReachesOtherReadersAndItsNewName(t *testing.T) {
 		}
 	}
 }
+
+func TestARestoreBringsBackNoCatchThatWasMended(t *testing.T) {
+	b := newCaughtBuilding(t)
+	backup := b.catches[""]
+	b.meter.Gain = 1
+	b.run(2 * time.Minute)
+	b.catches[""] = backup
+	if b.expect(time.Minute, 30*kW, usual); !b.catches[""].Mended {
+		t.Errorf("the roots have %+v", b.catches)
+	}
+}
+
+func TestACaughtMeterGainsNothingOnNodesThatFallSilent(t *testing.T) {
+	b := newCaughtBuilding(t)
+	for _, b.silent = range []power.Watts{200 * kW, 0} {
+		for range 60 {
+			if b.run(time.Second); b.catches[""].Mended {
+				t.Fatalf("it passes for mended with %v unmeasured", b.silent)
+			}
+		}
+	}
+}

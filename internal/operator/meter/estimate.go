@@ -32,6 +32,7 @@ type bound struct {
 	least, likely float64
 	most          [3]float64 // if the reading is dated too early, right or too late
 	low, high     float64    // the nodes' draw in the seconds that touch it
+	unmeasured    float64    // the most that silent nodes drew in its time
 }
 
 type estimates struct {
@@ -106,7 +107,7 @@ func (m *Meter) boundOf(r reading) (bound, error) {
 		return b, errNoDraw
 	}
 	b.least -= m.cluster.extremes(m.possible(r).widened(misdated)).most * (1 + m.Overhead) * (1 + m.NodeError)
-	b.likely -= mean.least
+	b.likely, b.unmeasured = b.likely-mean.least, mean.most-mean.least
 	b.low, b.high = m.cluster.measuredRange(m.possible(r))
 	// The nodes' mean counts only for a reading that is a mean, and whose time is known to less than its length.
 	isMean, lowest := !r.scraped && r.ended.length() < max(m.nearlySample(), time.Second/2), m.lowestDraw(r)

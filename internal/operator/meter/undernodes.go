@@ -18,7 +18,12 @@ import (
 const mendedAfter = 10 * time.Second
 
 // showing is what the meter and the nodes' sensors gave for one time.
-type showing struct{ meter, nodes float64 }
+type showing struct {
+	meter, nodes float64
+	unmeasured   float64 // the most that the silent nodes drew
+}
+
+func (b *bound) showing() showing { return showing{b.watts, b.watts - b.likely, b.unmeasured} }
 
 type suspicions struct {
 	suspect *showing   // the last reading, if it was under the nodes by more than their swing explains
@@ -29,8 +34,9 @@ type suspicions struct {
 	history []showing // the last readings since it was caught
 	above   int       // how many of those in a row were above the nodes
 
-	told  api.Catch // as the roots have it; zero if they have none
-	heard uint64    // the revision of the last word that was taken in
+	told   api.Catch  // as the roots have it; zero if they have none
+	heard  uint64     // the revision of the last word that was taken in
+	mended clock.Time // by the last word of a repair
 }
 
 // Catch is what a later reader must know of a meter that was caught.
@@ -44,9 +50,12 @@ func (m *Meter) Caught() (Catch, bool) {
 	return Catch{m.caught.meter, m.caught.nodes, m.other}, true
 }
 
+// CaughtAt returns when the meter gave the figures of its Catch.
+func (m *Meter) CaughtAt() clock.Time { return m.at }
+
 // Resume takes over what an earlier reader caught at some time.
 func (m *Meter) Resume(c Catch, at clock.Time) {
-	m.caught, m.at, m.other = &showing{c.MeterW, c.NodesW}, at, c.OtherW
+	m.caught, m.at, m.other = &showing{meter: c.MeterW, nodes: c.NodesW}, at, c.OtherW
 	m.above, m.windows = 0, nil
 	m.disbelieve(m.explainCatch())
 }
@@ -59,7 +68,7 @@ func (m *Meter) isUnderNodes(b bound) bool {
 	if !m.IncludesNodes {
 		return false
 	}
-	shown, most := showing{b.watts, b.watts - b.likely}, b.watts/(1-m.Error)
+	shown, most := b.showing(), b.watts/(1-m.Error)
 	low, high := m.cluster.measuredRange(m.possible(b.reading).widened(max(misdated, m.misdating())))
 	if m.caught != nil {
 		m.history = append(m.history[max(len(m.history)+1-2*m.readingsToMend(), 0):], shown)
@@ -135,7 +144,7 @@ func (m *Meter) hasJumped(earlier, lately []showing) bool {
 	}
 	var mean showing
 	for _, shown := range earlier {
-		mean = showing{mean.meter + shown.meter/float64(len(earlier)), mean.nodes + shown.nodes/float64(len(earlier))}
+		mean = showing{meter: mean.meter + shown.meter/float64(len(earlier)), nodes: mean.nodes + shown.nodes/float64(len(earlier))}
 	}
 	blurred := spreadOf(m.excesses(mean, float64(m.OtherMost), earlier)).width() / float64(len(earlier))
 	return m.gain(mean, float64(m.OtherMost), lately)-blurred > m.riseIn(time.Duration(2*len(lately))*m.Sample)
@@ -160,7 +169,7 @@ func (m *Meter) excesses(since showing, other float64, readings []showing) (all 
 	seen := 1 + m.Overhead
 	least := since.meter / (seen*since.nodes + other)
 	for _, shown := range readings {
-		change := seen * (shown.nodes - since.nodes)
+		change := seen * (shown.nodes + shown.unmeasured - since.nodes) // or the meter would seem to gain on nodes that fall silent
 		all = append(all, shown.meter-since.meter-max(least*change, change))
 	}
 	return all

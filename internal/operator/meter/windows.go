@@ -73,7 +73,7 @@ func (m *Meter) addBound(b bound) {
 				means[i] += w.weight(back) * watts
 			}
 			w.end = min(w.end, b.ended.from.Add(time.Duration(back)*m.Sample-b.stood-m.LateError))
-			shown = showing{shown.meter + w.weight(back)*b.watts, shown.nodes + w.weight(back)*(b.watts-b.likely)}
+			shown = showing{meter: shown.meter + w.weight(back)*b.watts, nodes: shown.nodes + w.weight(back)*(b.watts-b.likely)}
 		}
 		if w.watts = slices.Max(means[:]) + m.misplaced(&w); w.watts < 0 {
 			m.catch(shown, b.ended.to)

@@ -32,6 +32,7 @@ type Report struct {
 	OnTrial      bool        // its device has been overdrawn, and has not been seen to hold the node back since; see lease.Trial
 	Passed       bool        // its device has held the node back under the present Grant.Test
 	Partly       bool        // it passed its last test while a part was idle, which that test says nothing of
+	Averaging    bool        // its test waits for more readings of a noisy sensor
 	Peaking      bool        // its draw keeps passing its setting, each time too briefly to be Departing
 	Fell         bool        // under a ramp: Draw has fallen by more than the sensor's noise, and no grant shows that this was heard
 	Renew        bool        // answer with a grant
@@ -86,7 +87,7 @@ func (m *Report) fields(c *codec) {
 	c.watts(&m.Want)
 	c.skipNumbers(3)
 	counted := m.Writes != Writes{} || m.Granted != 0
-	c.flags(&m.Departing, &m.Renew, &m.Obeying, &m.Unsure, new(bool), new(bool), &m.Within, &m.Fell, &m.Excused, &m.Missed, new(bool), &m.Keeps, &m.OnTrial, &m.SensorFailed, &m.Passed, &m.Peaking, &m.Partly, &counted, &m.Untold)
+	c.flags(&m.Departing, &m.Renew, &m.Obeying, &m.Unsure, new(bool), new(bool), &m.Within, &m.Fell, &m.Excused, &m.Missed, new(bool), &m.Keeps, &m.OnTrial, &m.SensorFailed, &m.Passed, &m.Peaking, &m.Partly, &counted, &m.Untold, &m.Averaging)
 	c.skipList()
 	number(c, &m.Awaits)
 	c.watts(&m.Above)
@@ -118,7 +119,7 @@ func (m *Report) packed(c *codec) {
 		fixed(b, 66, 1, &s.Count)|fixed(b, 67, 1, &s.Pinned)|fixed(b, 68, 4, &s.Age)|fixed(b, 72, 2, &s.Draw)|fixed(b, 74, 2, &s.Bound)|
 		fixed(b, 76, 2, &s.MeanDraw)|fixed(b, 78, 2, &s.MeanBound)|fixed(b, 80, 2, &s.Unsteady)|fixed(b, 82, 2, &s.Error)|fixed(b, 84, 2, &s.Doubt))
 	counted := m.Writes != Writes{} || m.Granted != 0
-	c.flags(&metered, &m.Renew, &m.Obeying, &m.Within, &s.Flag, &s.AtBound, &unusual, &m.Departing, &m.Unsure, &m.Fell, &m.Excused, &m.Missed, &m.Keeps, &m.OnTrial, &m.SensorFailed, &m.Passed, &m.Peaking, &m.Partly, &counted, &m.Untold)
+	c.flags(&metered, &m.Renew, &m.Obeying, &m.Within, &s.Flag, &s.AtBound, &unusual, &m.Departing, &m.Unsure, &m.Fell, &m.Excused, &m.Missed, &m.Keeps, &m.OnTrial, &m.SensorFailed, &m.Passed, &m.Peaking, &m.Partly, &counted, &m.Untold, &m.Averaging)
 	if metered {
 		m.Seconds.fields(c)
 		list(c, &m.Tallies)

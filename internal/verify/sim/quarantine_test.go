@@ -205,3 +205,15 @@ func TestALowerMaximumIsNotEnforcedOverAQuarantine(t *testing.T) {
 		t.Error("it is not enforced once the device has passed")
 	}
 }
+
+func TestASoundDevicePassesThoughItsNoiseOutlastsATestsUsualTime(t *testing.T) {
+	sheet, _ := datasheet.Named("redfish")
+	sheet.Error = 0.1
+	s := newScriptOn(t, sheet, 1, ample)
+	s.allowForHolds()
+	s.wait(30 * time.Second)
+	s.save(state.Request{Kind: state.TestDevices, Nodes: "n1"})
+	if !s.await(5*time.Minute, func() bool { return s.log.state.Node("n1").Passed }) {
+		t.Errorf("it has not passed: %s", s.potentials())
+	}
+}

@@ -65,14 +65,14 @@ func (r *reader) keepCatches(ctx context.Context) {
 func (r *reader) followCatches() (err error) {
 	c := &r.catches
 	removed := c.removed()
-	fresh, ended := map[string]meter.Catch{}, []string(nil)
+	fresh, ended := map[string]keptCatch{}, []string(nil)
 	r.mu.Lock()
 	for name, m := range c.meters {
 		if removed[name] {
 			m.Pardon()
 		}
 		if catch, caught := m.Caught(); caught && !c.kept[name] {
-			fresh[name] = catch
+			fresh[name] = keptCatch{catch, time.Now().Add(-r.clock.Now().Sub(m.CaughtAt()))}
 		} else if !caught && c.kept[name] {
 			ended = append(ended, name)
 		}
@@ -104,11 +104,11 @@ func (c *catches) removed() map[string]bool {
 	return removed
 }
 
-func (c *catches) save(name string, catch meter.Catch) error {
+func (c *catches) save(name string, catch keptCatch) error {
 	if c.dir == "" {
 		return errors.New("neither CACHE_DIRECTORY nor HOME is set")
 	}
-	data, err := json.Marshal(keptCatch{catch, time.Now()})
+	data, err := json.Marshal(catch)
 	if err = errors.Join(err, os.MkdirAll(c.dir, 0o700)); err != nil {
 		return err
 	}

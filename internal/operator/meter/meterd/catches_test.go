@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"wattlease/internal/operator/meter"
 )
@@ -40,4 +41,23 @@ func TestACaughtMeterIsKnownToTheNextReaderUntilItsFileIsRemoved(t *testing.T) {
 	expect("the second time", r, m, true)
 	m.Pardon()
 	expect("once it is mended", r, m, false)
+}
+
+func TestAFileIsDatedByItsCatch(t *testing.T) {
+	dir := t.TempDir()
+	var ages [2]time.Duration
+	for run := range ages {
+		r := newReader(&stalling{}, dir, slog.New(slog.DiscardHandler))
+		m := meter.New(0, meter.Terms{Name: "building"}, &r.cluster)
+		if r.resumeCatch("meter", m); run == 0 {
+			m.Resume(meter.Catch{MeterW: 1, NodesW: 2}, r.clock.Now().Add(-time.Hour))
+		}
+		if err := r.followCatches(); err != nil {
+			t.Fatal(err)
+		}
+		ages[run] = r.clock.Now().Sub(m.CaughtAt()).Round(time.Hour)
+	}
+	if ages[1] != ages[0] {
+		t.Errorf("the catch was %v old, and is %v old for the next reader", ages[0], ages[1])
+	}
 }
