@@ -151,3 +151,4 @@
 - [A quarantine's reserve was confirmed by an offer that was never sent](reserve-confirmed-by-an-unsent-offer.md)
 - [A BMC that was slow to refuse got a wrong password again and again (open)](slow-refusals-lock-an-account.md)
 - [A failed sensor keeps a raise of a BMC node's floor pending (open)](failed-sensor-keeps-a-raise-pending.md)
+- [Longer tests outlasted their manager's patience, and never ended](longer-tests-never-end.md)

@@ -6,7 +6,7 @@
 
 **Cause.** The test ended as soon as some parts had followed both steps. A trace of a later run showed how one is missed: the mock package's counter stalled, so its guard took it to want less, and gave it no step.
 
-**Fix.** A part that has been at its limit gets up to three tries.
+**Fix.** A part that has been at its limit gets further tries, [for 20 s](longer-tests-never-end.md).
 
 **Cost.** Such a test can outlast the command's 30 s, and is then decided afterwards.
 

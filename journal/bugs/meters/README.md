@@ -31,3 +31,5 @@
 - [A rack's load chased its own swings](rack-chases-its-own-swings.md)
 - [A reader on a new machine believed a meter that another had caught](new-reader-believes-a-caught-meter.md)
 - [Swings hid that a slow meter read under its nodes](swings-hide-a-slow-meter-under-its-nodes.md)
+- [Silent nodes pardoned a broken meter](silent-nodes-pardon-a-meter.md)
+- [A catch that came through the roots was misdated, or came back](shared-catches-are-misdated.md)
