@@ -26,4 +26,5 @@ Those that only refuse a request, or drop a message that is sent again, are left
 | `maxEndedSpells` | A count that comes over 128 spells and two minutes late may misname its cause. Its energy is right | [No longer](bugs/bills/three-bounds-were-silent.md) |
 | Half of `mostWeight`, for kept records | The oldest are not corrected, and dates add no job before them | No longer |
 | Kubernetes' `mostShares` | Shares are rounded, by about 0.5% | Yes, but within a bill's 1% |
+| Kubernetes' `mostSteps` | A job's changes in an outage are dated in longer steps | **Yes** |
 | `usualWeight` and `Memory` | Dates correct nothing earlier. A job that a list starts or ends there [has a gap](bugs/bills/months-end-forgets-an-outage.md) | The manual gives them |

@@ -9,7 +9,7 @@
 steady 510; backup
 many <<'E'
 before, began = [], time.time()
-for k in range(2 if control else 7):
+for k in range(2 if control else knob("ROUNDS", 7)):
     jobs = [dict(id="j%d-%d-%d" % (k, n, i), nodes=node(n), shares=[dict(gpus=1)]) for n in range(1, 501) for i in range(4)]
     ok("/v1/jobs/reconcile", dict(jobs=jobs, started=[dict(id=j["id"], ago_ms=0) for j in jobs], ended=[dict(id=j["id"], ago_ms=0) for j in before])); before = jobs; time.sleep(6)
 ok("/v1/jobs/reconcile", dict(jobs=[], ended=[dict(id=j["id"], ago_ms=0) for j in before])); time.sleep(15)
@@ -23,5 +23,5 @@ for _ in range(2):
     ok("/v1/jobs/dates", {"from": iso(seconds(beside["started"]) - 1), "until": iso(time.time()), "runs": lost}); time.sleep(10)
 found = runs(name="lost")
 for r in found + runs(name="j1-500-0"): print({k: r.get(k) for k in ("id", "energy_j", "measured_s", "gap_s")})
-sys.exit(len(found) != len(lost))
+print("warnings:", ok("/v1/status")["warnings"]); sys.exit(len(found) != len(lost))
 E

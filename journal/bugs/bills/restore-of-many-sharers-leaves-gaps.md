@@ -12,6 +12,8 @@
 | The copy of a run that the backup has stood for time that had yet to be counted. It could not be joined with what the nodes knew of that time | It ends at its last count, and still witnesses the rest |
 | Dates wait for a pass over the files that finds no news, and each pass was followed by a rest of 20 times its length | There is no such rest while dates wait |
 
+**Afterwards.** With 12,000 jobs on 3,000 nodes, none has a gap, and the bookmark is taken at the second try, after 15 s. The full 9,600 nodes were run only on two cores, which is too few for their agents: the two runs that were logged had all their lost time measured, but 5,200 of all had gaps of about 3 s.
+
 **A wrong guess** was that `attestShare` came before the copies. It came in time.
 
 **Tests.** `TestTheBookRanksTheJobsOfALongListAsTheirNodesDo` and `TestWhatTheCopyOfABackupsRunHadYetToCountIsAskedFor`. Only the script shows the rest between passes.
