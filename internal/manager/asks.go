@@ -33,7 +33,7 @@ func (e *enclave) budgetAtLevel(now clock.Time, l *limit, byOffer power.Watts) p
 	if !e.asks || !l.pool.Shared() || !e.manager.leaderAnswers(now) {
 		return byOffer
 	}
-	if atLevel := l.pool.Taken(l.level); !l.overflows() || atLevel < byOffer || l.cutsCouldFit(now) || thrift.X("prop", 0) > 0 && len(l.budgeted) > 0 {
+	if atLevel := l.pool.Taken(l.level); !l.overflows() || atLevel < byOffer || l.cutsCouldFit(now) {
 		return atLevel
 	}
 	return byOffer

@@ -17,7 +17,6 @@ const (
 // clipping compares a job's draws under two bounds.
 type clipping struct {
 	clipped     bool
-	sated       bool
 	before, now stand
 	beats       int     // for which the present bound has stood
 	swing       float32 // the most that the draw has lately strayed under it
@@ -31,7 +30,6 @@ func (c *clipping) suspect(v *view) { c.clipped = v.bound-v.draw < nearDraw && v
 
 // note takes in a beat.
 func (c *clipping) note(v *view) {
-	c.sated = false
 	if abs(v.bound-c.now.bound) > stillBound || v.straggles() {
 		c.now, c.swing, c.beats = stand{v.bound, v.draw}, 0, 0
 		return
@@ -45,7 +43,6 @@ func (c *clipping) note(v *view) {
 		c.before = c.now
 	case abs(moved) > leastTelling: // a job that follows a raise and is then free has simply had enough
 		slope := (c.now.draw - c.before.draw) / moved
-		c.sated = moved > 0 && slope < X("sated", -9) && v.held < x_knownFrom
 		c.clipped, c.before = slope > leastSlope && slope < mostSlope && v.bound-v.draw < mostSlack && (moved < 0 || c.clipped), c.now
 	}
 }

@@ -12,22 +12,26 @@ const (
 	knownFrom, knownWidth     = 0.45, 0.7
 	// In a beat, known goes knownRise of the way up while the job is free, and knownDrop of the way down while it is all but wholly held.
 	// It also fades, so that a parallel job that hides its hunger in waits is tried again.
-	knownRise, knownDrop, knownFade, wholly = 0.25, 0.14, 0.008, 0.87
+	knownRise, knownDrop, knownFade, wholly = 0.25, 0.17, 0.008, 0.87
 	// A job of which only some nodes outgrow a known need most likely does so by little, so its guess is knownDoubt shorter.
 	knownDoubt = 0.7
 	// In a beat, high goes so far up to a guess, or down to a reading. It falls as quickly as it rises if the job is clearly free, so that one cut will do.
 	highRise, highFall = 0.95, 0.6
+	// What a job has drawn before counts so much less with each beat.
+	formerFade = 0.001
 	// A job that draws so much less than it did when it was hungry is in a dip, which says nothing of high. No dip is longer than longestDip beats.
-	dipDepth, longestDip = 0.07, 12
+	dipDepth, longestDip = 0.02, 12
 
 	// A rise or a fall is lasting after so many beats. Less chases phases that are over before the watts land, and more is too late for `reuse`.
 	lastingRise, lastingFall = 5, 6
+	// A fall of over deepFall has lastingDeep beats. It is often a checkpoint, and a cut that lands as that ends costs the job two writes and a lap.
+	deepFall, lastingDeep = 0.2, 8
 	// A job whose need varies, and has fallen, by over varies will most likely fall again, so it gets risenShort less than a rise calls for. `reuse` allows a job that.
 	varies, risenShort = 0.05, 0.15
 	// So many samples are remembered. Each counts fade less than the next, and what was expected of the job counts as beforeBeats.
 	remembered, fade, beforeBeats = 48, 0.05, 2.5
 	// These are the bands of quantiles that a job often reaches, and seldom passes.
-	oftenFrom, oftenWidth, seldomFrom = 0.12, 0.5, 0.55
+	oftenFrom, oftenWidth, seldomFrom = 0.12, 0.5, 0.65
 )
 
 // sample is what one beat showed of a job's demand.
@@ -38,46 +42,46 @@ type sample struct {
 
 // demand is what a job's readings have shown. A hungry job's readings show only that it needs more, so all those count as high.
 type demand struct {
-	samples       []sample // the oldest first
-	before        float32  // what was expected of it before those
-	high          float32  // its need while it is hungry: a guess, until it has had enough
-	known         float32  // how far that is no guess, from 0 to 1
-	hungryAt      float32  // its draw when it last was hungry; 0 if that is over longestDip ago
-	sated         int      // the beats since
-	drift         drift
-	former, noisy float32
+	samples  []sample // the oldest first
+	before   float32  // what was expected of it before those
+	high     float32  // its need while it is hungry: a guess, until it has had enough
+	known    float32  // how far that is no guess, from 0 to 1
+	hungryAt float32  // its draw when it last was hungry; 0 if that is over longestDip ago
+	sated    int      // the beats since
+	former   float32  // the highest level that two samples in a row have had, which fades. No guess is lower, as after a long dip
+	drift    drift
 }
 
 // note takes in a beat. A guess is up to a step above the job's bound.
 func (d *demand) note(v *view, margin, step float32) {
-	s := sample{v.draw + margin, ramp(v.held, toward(unknownFrom, x_knownFrom+X("tol", 0)*d.noisy, d.known), toward(x_unknownWidth, knownWidth, d.known))}
-	if v.straggles() && len(d.samples) < x_lastingFall { // a new job's free readings were of nodes that waited
+	s := sample{v.draw + margin, ramp(v.held, toward(unknownFrom, knownFrom, d.known), toward(unknownWidth, knownWidth, d.known))}
+	if v.straggles() && len(d.samples) < lastingFall { // a new job's free readings were of nodes that waited
 		d.known = 0
 	}
 	all := ramp(v.held, wholly, 1-wholly)
-	step *= 1 - x_knownDoubt*d.known*(1-all)
-	if X("former", 0) > 0 {
-		d.former = max(d.former-X("ffade", 0.001), min(s.level, d.last().level))
-		step = max(step, (d.former-v.bound)*toward(1, all, d.known))
-	}
+	step *= 1 - knownDoubt*d.known*(1-all)
+	d.former = max(d.former-formerFade, min(s.level, d.newest().level))
+	step = max(step, (d.former-v.bound)*toward(1, all, d.known))
 	s.level += d.drift.ahead(v) * is(s.hunger < 0.5)
-	guess, dips := max(s.level, toward(s.level, v.bound+step, s.hunger)), v.draw < d.hungryAt-X("dip", dipDepth)
+	guess, dips := max(s.level, toward(s.level, v.bound+step, s.hunger)), d.isDip(v)
 	switch {
 	case v.straggles(): // the others may only be waiting for that node
 		s.hunger, d.high = 1, max(d.high, s.level, (v.bound+step)*(1-d.known))
 	case guess > d.high:
 		d.high = toward(d.high, guess, highRise)
 	case !dips:
-		fall := toward(x_highFall, highRise, ramp(v.bound-v.draw, clearly*3/4, clearly)*is(v.held < unknownFrom))
+		fall := toward(highFall, highRise, ramp(v.bound-v.draw, clearly*3/4, clearly)*is(v.held < unknownFrom))
 		d.high = toward(d.high, guess, fall*(1-ramp(s.hunger, 0, toward(0.3, 1, d.known))))
 	}
 	d.noteHunger(v, s.hunger > 0.5)
-	d.known = toward(d.known, 0, knownFade+x_knownDrop*all)
+	d.known = toward(d.known, 0, knownFade+knownDrop*all)
 	if s.hunger == 0 && !dips {
 		d.known = toward(d.known, 1, knownRise*(1-v.hunger()))
 	}
 	d.add(s)
 }
+
+func (d *demand) isDip(v *view) bool { return v.draw < d.hungryAt-dipDepth }
 
 // noteHunger keeps what it takes to know a dip.
 func (d *demand) noteHunger(v *view, hungry bool) {
@@ -97,7 +101,8 @@ func (d *demand) show(need float32) {
 	d.add(sample{level: need})
 }
 
-func (d *demand) last() sample {
+// newest returns the last sample, which is zero if there is none.
+func (d *demand) newest() sample {
 	if len(d.samples) == 0 {
 		return sample{}
 	}
@@ -117,25 +122,17 @@ func (d *demand) need(s sample) float32 { return toward(s.level, max(s.level, d.
 // needs allows: a dip's watts cannot be lent, and a rare peak is not worth another job's. Only a lasting rise or fall overrides that.
 // The samples of a node with no announced job may be of several, so those count as varying without a fall.
 func (d *demand) aim(equal, has float32, announced bool) float32 {
-	risen, _ := d.lately(x_lastingRise, d.before)
-	_, fallen := d.lately(x_lastingFall, min(d.before, has))
-	if k := int(X("firstFall", 6)); len(d.samples) >= k && len(d.samples) < x_lastingFall {
-		_, fallen = d.lately(len(d.samples), 0)
-	}
-	if k := int(X("patient", 0)); k > 0 && announced && len(d.samples) > k {
-		if _, longer := d.lately(k, 0); longer > fallen+0.2 {
-			fallen = longer
-		}
+	risen, _ := d.lately(lastingRise, d.before)
+	_, fallen := d.lately(lastingFall, min(d.before, has))
+	if _, longer := d.lately(lastingDeep, 0); announced && len(d.samples) > lastingDeep && longer > fallen+deepFall {
+		fallen = longer
 	}
 	often, seldom := d.quantiles()
 	varied := seldom - often
 	if announced {
 		varied = min(varied, d.deepestFall())
 	}
-	if k := int(X("riseVar", 0)); k > 0 && varied > 2*varies && d.deepestFall() > 2*varies {
-		risen, _ = d.lately(k, d.before)
-	}
-	risen -= x_risenShort * ramp(varied, varies, 2*varies)
+	risen -= risenShort * ramp(varied, varies, 2*varies)
 	return min(max(clamp(equal, often, seldom), risen), fallen)
 }
 
@@ -167,7 +164,7 @@ func (d *demand) quantiles() (often, seldom float32) {
 	var room [remembered + 1]weighed
 	all, weight, total := room[:0], float32(1), float32(0)
 	for _, s := range slices.Backward(d.samples) {
-		all, total, weight = append(all, weighed{d.need(s), weight}), total+weight, weight*(1-x_fade)
+		all, total, weight = append(all, weighed{d.need(s), weight}), total+weight, weight*(1-fade)
 	}
 	if len(d.samples) < remembered {
 		all, total = append(all, weighed{d.before, beforeBeats * weight}), total+beforeBeats*weight
@@ -176,8 +173,8 @@ func (d *demand) quantiles() (often, seldom float32) {
 	var below float32
 	for _, w := range all {
 		above := below + w.weight/total
-		often += w.need * (ramp(above, X("oftenFrom", oftenFrom), X("oftenWidth", oftenWidth)) - ramp(below, X("oftenFrom", oftenFrom), X("oftenWidth", oftenWidth)))
-		seldom += w.need * (ramp(above, x_seldomFrom, 1-x_seldomFrom) - ramp(below, x_seldomFrom, 1-x_seldomFrom))
+		often += w.need * (ramp(above, oftenFrom, oftenWidth) - ramp(below, oftenFrom, oftenWidth))
+		seldom += w.need * (ramp(above, seldomFrom, 1-seldomFrom) - ramp(below, seldomFrom, 1-seldomFrom))
 		below = above
 	}
 	return often, seldom

@@ -12,23 +12,14 @@ const (
 
 // drift is what a job's readings have shown of that.
 type drift struct {
-	draws       [5]float32 // the newest last
-	bound, held float32
+	draws [5]float32 // the newest last
 }
 
 // ahead takes in a beat, and returns how much more the job will soon draw.
 func (d *drift) ahead(v *view) float32 {
-	if X("lift", 0) > 0 && v.bound > d.bound+stillBound/2 && d.held > someHeld {
-		d.draws = [5]float32{}
-	}
-	d.bound, d.held = v.bound, v.held
 	copy(d.draws[:], d.draws[1:])
 	d.draws[4] = v.draw
 	first, second := d.draws[2]-d.draws[0], d.draws[4]-d.draws[2]
-	if X("sink", 0) > 0 && first < 0 && second < 0 && v.held == 0 {
-		low, high := min(-first, -second), max(-first, -second)
-		return -low / 2 * X("sink", 0) * is(low > leastClimb+min(2*chanceClimb/v.nodes, chanceClimb) && high < mostClimb && high < evenClimb*low)
-	}
 	low, high := min(first, second), max(first, second)
 	return low / 2 * aheadBeats * is(d.draws[0] > 0 && low > leastClimb+min(2*chanceClimb/v.nodes, chanceClimb) && high < mostClimb && high < evenClimb*low)
 }

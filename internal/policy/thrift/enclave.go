@@ -20,13 +20,12 @@ type Enclave struct {
 	machine Machine
 	next    clock.Time // the next beat
 
-	small, bustle float32
-	ended         int     // how many nodes' jobs have since the last
-	turnover      float32 // the share of its nodes whose jobs have lately ended in a lap
-	idle          float32 // the share of its nodes that are
-	shortage      float32 // how often raises have lately found no watts
-	crowd         float32 // the share of its nodes that are in tiny new jobs
-	likeness      likeness
+	ended    int     // how many nodes' jobs have since the last
+	turnover float32 // the share of its nodes whose jobs have lately ended in a lap
+	idle     float32 // the share of its nodes that are
+	shortage float32 // how often raises have lately found no watts
+	crowd    float32 // the share of its nodes that are in tiny new jobs
+	likeness likeness
 }
 
 // Machine is what the root says of the whole.
@@ -55,7 +54,6 @@ func (e *Enclave) Regroup(now clock.Time, nodes iter.Seq2[*Node, *wire.Member]) 
 	e.jobs, e.byKey, e.nodes = e.jobs[:0], make(map[uint64]*job, len(known)), 0
 	for n, m := range nodes {
 		t := m.Timing
-		n.id = m.Node
 		n.span, n.window, n.lap = m.Range, t.Window, max(t.Write+t.Settle+t.Sample+t.Window, periodOf(m.WritesPerMin))
 		e.nodes++
 		j := n.job
@@ -91,12 +89,11 @@ func (e *Enclave) Regroup(now clock.Time, nodes iter.Seq2[*Node, *wire.Member]) 
 func (e *Enclave) join(now clock.Time, n *Node, j *job) {
 	if !n.isJobless() {
 		e.ended++
-		e.small += is(n.job.size < stagedJob)
 	}
 	if n.job != nil { // a node that is new here has most likely been in its job for long
 		n.joined = now
 	}
-	n.job, n.reading, n.tilt, n.heeded, n.led, n.steady, n.lightFor = j, reading{}, 0, 0, 0, false, 0
+	n.job, n.reading, n.tilt, n.heeded, n.lightness = j, reading{}, 0, 0, lightness{}
 	n.Want, n.Peak, n.Extra = n.watts(max(j.want, leastWant)), 0, 0
 }
 
@@ -123,7 +120,6 @@ func (e *Enclave) Update(now clock.Time, m Machine) (renewed bool, due clock.Tim
 	const beatsPerLap = 11
 	each := 1 / float32(e.nodes)
 	e.turnover, e.idle, e.ended = toward(e.turnover, beatsPerLap*each*float32(e.ended), turnoverGain), each*idle, 0
-	e.bustle, e.small = toward(e.bustle, beatsPerLap*each*e.small, turnoverGain), 0
 	e.shortage = toward(e.shortage, is(m.Short), shortageGain)
 	return true, e.next
 }
@@ -131,7 +127,7 @@ func (e *Enclave) Update(now clock.Time, m Machine) (renewed bool, due clock.Tim
 // stock returns what an idle node may keep for its next job. A parallel job that starts on it would otherwise
 // stand still for a lap, with all its other nodes. Together the idle nodes keep less than `reuse` allows.
 func (e *Enclave) stock() float32 {
-	return x_idleStock / max(e.idle, x_idleStock)
+	return idleStock / max(e.idle, idleStock)
 }
 
 // Part returns the enclave's part of a job, which has no nodes unless some of them have budgets.

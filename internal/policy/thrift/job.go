@@ -19,11 +19,11 @@ const (
 	// A new job is expected to need prior. Until it has been read, it wants inherits of what its nodes' last jobs needed.
 	prior, inherits = 0.8, 0.9
 	// On nodes that have had none, and have less than bare, it wants blindWant. Any job needs more than they have, so the cuts need not wait for a reading.
-	bare, blindWant = 0.12, 0.5
+	bare, blindWant = 0.12, 0.6
 	// A job needs leastMargin more than it draws, and marginScatters times its scatter, up to mostScattered.
 	leastMargin, marginScatters, mostScattered = 0.014, 2.5, 0.008
 	// A guess goes so far to the top of the range. For a job of largeJob of the machine or more, it goes poorDoubt less far if those that pay have nothing.
-	boldness, largeJob, poorDoubt = 0.65, 0.16, 0.8
+	boldness, largeJob, poorDoubt = 0.7, 0.16, 0.9
 	// A smaller job is guessed to need smallGuess at least. What it may then lack is less than `reuse` allows a job.
 	// A single node waits for no other, so loneGuess will do for one that is under loneSize of the machine.
 	smallGuess, loneGuess, loneSize = 0.92, 0.86, 0.08
@@ -36,7 +36,7 @@ const (
 
 	// A low job keeps a part of a normal job's share, for the next jobs on its nodes: keepPerTurnover times the enclave's turnover, up to mostKept.
 	// While it is young it also keeps lowStock of the ranges of all the machine's nodes, against the others' first guesses.
-	keepPerTurnover, mostKept, lowStock = 10, 0.48, 0.035
+	keepPerTurnover, mostKept, lowStock = 10, 0.42, 0.035
 	// A node whose job has ended keeps all its watts for idleBeats, and its stock while it is young.
 	idleBeats, youngBeats = 6, 60
 )
@@ -55,15 +55,15 @@ type job struct {
 	heard clock.Time
 
 	idles     bool // it is one node, which has no work
-	loose     bool
 	shown     bool // its need counts in the enclave's likeness
+	loose     bool // see loose.go
 	demand    demand
 	clipping  clipping
 	stage     stage
 	had       float32 // what its nodes had when it began, as far as their last jobs needed that
 	scatter   float32 // how far its nodes' draws differ by chance
 	poverty   float32 // how little of their ranges the nodes get that would pay for its raises, from 0 to 1
-	aim, want float32 // by this part x_alone, and as all parts agree
+	aim, want float32 // by this part alone, and as all parts agree
 	apart     float32 // how far those have lately differed
 	terms     terms
 }
@@ -82,9 +82,9 @@ func (j *job) begin() {
 	}
 	j.idles, j.had, j.aim, j.demand = false, had, had, demand{before: had, high: had}
 	if j.key != 0 {
-		j.aim, j.demand = max(has, x_inherits*needed), demand{before: x_prior, high: x_prior}
+		j.aim, j.demand = max(has, inherits*needed), demand{before: prior, high: prior}
 		if !j.inherited && max(has, bound) < bare && needed == 0 { // nodes whose cuts have yet to settle can take those back
-			j.aim = x_blindWant
+			j.aim = blindWant
 		}
 	}
 	j.want = j.aim
@@ -92,7 +92,7 @@ func (j *job) begin() {
 
 // isBlind reports whether the job has just been announced, and has yet to be read.
 func (j *job) isBlind() bool {
-	return j.key != 0 && !j.inherited && len(j.demand.samples) == 0 && j.beats < x_lastingRise
+	return j.key != 0 && !j.inherited && len(j.demand.samples) == 0 && j.beats < lastingRise
 }
 
 // think renews the wants of the job's nodes.
@@ -107,11 +107,11 @@ func (j *job) think(now clock.Time, e *Enclave) {
 	case v.seen:
 		j.follow(now, &v, e)
 	}
-	j.trace(now, &v, e)
 	j.terms.age()
-	keeps := is(j.priority == power.Low) * min(x_keepPerTurnover*e.turnover+x_lowStock/max(j.size, 0.2)*is(j.beats < youngBeats), x_mostKept)
+	keeps := is(j.priority == power.Low) * min(keepPerTurnover*e.turnover+lowStock/max(j.size, 0.2)*is(j.beats < youngBeats), mostKept)
 	for _, n := range j.members {
-		want, peak := clamp(min(min(j.want, n.mostWanted())+n.lead(j.want), n.mostIfFree(&v)), n.lowestCut(now), 1), toward(j.demand.high, X("idlePeak", 0), is(j.idles))
+		want := min(min(j.want, n.mostWanted())+n.lead(j.want), n.mostIfLoose(&v))
+		want, peak := clamp(want, n.lowestCut(now), 1), j.demand.high*is(!j.idles)
 		n.Want, n.Peak = n.watts(want), n.watts(clamp(peak+n.lead(peak), want, 1))
 		n.Extra, n.Keeps = clamp(n.lead(j.want)/max(j.want, 0.3), -mostExtra, mostExtra), keeps
 	}
@@ -122,7 +122,7 @@ func (j *job) idle(e *Enclave) {
 	switch {
 	case j.inherited || j.beats >= youngBeats:
 		j.aim = 0
-	case j.beats < x_idleBeats:
+	case j.beats < idleBeats:
 		j.aim = j.had
 	default:
 		j.aim = min(j.had, e.stock())
@@ -134,20 +134,20 @@ func (j *job) idle(e *Enclave) {
 func (j *job) follow(now clock.Time, v *view, e *Enclave) {
 	d := &j.demand
 	if j.idles { // work has begun unannounced
-		j.idles, *d = false, demand{before: x_prior, high: x_prior}
+		j.idles, *d = false, demand{before: prior, high: prior}
 	}
 	j.poverty = toward(j.poverty, povertyAt(e.machine.Level, j.priority), povertyGain)
 	j.learn(now, v, e)
 	j.apart = toward(j.apart, clamp(v.aim-j.aim, -mostApart, mostApart), agreement)
-	j.aim = d.aim(1-j.poverty+x_aboveEqual, min(v.bound, j.had), j.key != 0)
-	if j.inherited && j.key != 0 && len(d.samples) < x_lastingFall { // its first readings may be of a dip
+	j.aim = d.aim(1-j.poverty+aboveEqual, min(v.bound, j.had), j.key != 0)
+	if j.inherited && j.key != 0 && len(d.samples) < lastingFall { // its first readings may be of a dip
 		j.aim = max(j.aim, j.had)
 	}
 	j.want = j.aim + j.apart
 	j.planStage(v, e)
-	_, needed := d.lately(x_lastingFall, 0)
+	_, needed := d.lately(lastingFall, 0)
 	for _, n := range j.members {
-		n.needed, n.brief = needed*is(j.key != 0), !j.inherited && j.beats <= x_lastingFall
+		n.needed, n.brief = needed*is(j.key != 0), !j.inherited && j.beats <= lastingFall
 	}
 	if j.key == 0 && v.draw == 0 && needed < 2*leastWant { // and has ended
 		j.idles, j.inherited, *d = true, true, demand{}
@@ -156,7 +156,7 @@ func (j *job) follow(now clock.Time, v *view, e *Enclave) {
 
 // learn adds the beat to the job's demand.
 func (j *job) learn(now clock.Time, v *view, e *Enclave) {
-	d, margin := &j.demand, x_leastMargin+min(marginScatters*j.scatter, mostScattered)
+	d, margin := &j.demand, leastMargin+min(marginScatters*j.scatter, mostScattered)
 	if len(d.samples) == 0 && j.key != 0 && e.likeness.explains(v) {
 		*d = demand{before: v.draw + margin, high: v.draw + margin, known: 1}
 	}
@@ -165,9 +165,6 @@ func (j *job) learn(now clock.Time, v *view, e *Enclave) {
 	}
 	if j.clipping.note(v); j.clipping.clipped && j.stage.trusted == 0 {
 		v.held, d.known = max(v.held, clippedHeld), 0
-	}
-	if j.clipping.sated {
-		d.known = 1
 	}
 	if j.followStage(now, v); j.stage.trusted > 0 {
 		j.clipping.clipped = false
@@ -178,8 +175,7 @@ func (j *job) learn(now clock.Time, v *view, e *Enclave) {
 		} else if !v.straggles() {
 			j.followTilts(v)
 		}
-		step := (1 - v.bound) * x_boldness * (1 - x_poorDoubt*j.poverty*ramp(j.size, 0, largeJob))
-		d.noisy = ramp(j.scatter, 0.01, 0.02)
+		step := (1 - v.bound) * boldness * (1 - poorDoubt*j.poverty*ramp(j.size, 0, largeJob))
 		d.note(v, margin, max(step, j.leastGuess(v)-v.bound))
 	}
 	if !j.shown && j.key != 0 && d.known > shownFrom {
@@ -190,7 +186,7 @@ func (j *job) learn(now clock.Time, v *view, e *Enclave) {
 
 func (j *job) leastGuess(v *view) float32 {
 	if v.nodes > 1 {
-		return x_smallGuess * is(j.size < largeJob)
+		return smallGuess * is(j.size < largeJob)
 	}
 	return loneGuess * is(j.size < loneSize)
 }
@@ -202,7 +198,7 @@ func povertyAt(level water.Level, p power.Priority) float32 {
 	case tier >= water.TierPeak || tier < own || own == water.TierLow:
 		return 0
 	case tier == own:
-		return x_ownPoverty
+		return ownPoverty
 	}
 	return float32(1 - level.Within(tier))
 }

@@ -17,7 +17,7 @@ const (
 	// No smaller move is made.
 	leastCost = 0.003
 	// The part of a raise above the node's want counts so far.
-	spareWorth = 0.5
+	spareWorth = 0.65
 	// A cut waits for Deliberation, and for a turn more with each halving of its size.
 	turn = 60 * time.Millisecond
 )
@@ -31,13 +31,13 @@ const (
 	// One node's move must be worth so many times as much.
 	alone = 3
 	// The part of a move that brings a node towards the others of its job counts evening times more. Their unevenness counts as a gap of unevenWorth times that.
-	evening, unevenWorth = 2.4, 3.7
+	evening, unevenWorth = 2.4, 3
 	// A gap that has just opened counts freshDoubt less. In a beat it comes to have lasted by lastedGain.
-	freshDoubt, lastedGain = 0.47, 0.44
+	freshDoubt, lastedGain = 0.35, 0.44
 	// A raise of over this is urgent.
 	urgent = 0.2
 	// No piece of a raise is less than leastPiece of it, or than lastPiece if it takes the last write.
-	leastPiece, lastPiece = 0.24, 0.55
+	leastPiece, lastPiece = 0.24, 0.45
 	// Even in a lasting shortage, no cut of less than this takes a node's last write. The more it has in hand, the less is enough.
 	// An idle node is the thriftier, since its next job will need its writes.
 	lastCut, lastIdleCut = 0.06, 0.4
@@ -60,7 +60,7 @@ type terms struct {
 
 // age is called on each beat.
 func (t *terms) age() {
-	t.lasted, t.beats = toward(t.lasted, t.gap, lastedGain), (t.beats+1)*is(t.gap > x_raiseCost)
+	t.lasted, t.beats = toward(t.lasted, t.gap, lastedGain), (t.beats+1)*is(t.gap > raiseCost)
 }
 
 // Weigh must follow each change of the nodes' Settings or Shares, before their moves are judged.
@@ -71,15 +71,15 @@ func (e *Enclave) Weigh(now clock.Time) {
 			t.setting, t.gap, credit = t.setting+each*n.part(n.Setting), t.gap+each*n.gap(), credit+each*n.Budget.wealth(now)
 		}
 		for _, n := range j.members {
-			t.uneven += each * x_unevenWorth * abs(n.gap()-t.gap)
+			t.uneven += each * unevenWorth * abs(n.gap()-t.gap)
 		}
-		t.gap = toward(t.gap, clamp(t.lasted, min(t.gap, 0), max(t.gap, 0)), x_freshDoubt)
+		t.gap = toward(t.gap, clamp(t.lasted, min(t.gap, 0), max(t.gap, 0)), freshDoubt)
 		dear := dearth(max(credit, 1), rich)
-		if t.raise = x_raiseCost + x_raiseDear*dear; t.beats >= owedBeats || j.priority == power.Low {
-			t.raise = min(t.raise, max(owedGap/j.size, x_raiseCost))
+		if t.raise = raiseCost + raiseDear*dear; t.beats >= owedBeats || j.priority == power.Low {
+			t.raise = min(t.raise, max(owedGap/j.size, raiseCost))
 		}
 		// A lasting shortage makes cuts free, so that priorities hold.
-		t.cut = x_cutCost*(1-ramp(e.shortage, 0.2, 0.7)) + x_cutDear*dear*(1-ramp(e.shortage, 0.4, 0.6))
+		t.cut = cutCost*(1-ramp(e.shortage, 0.2, 0.7)) + cutDear*dear*(1-ramp(e.shortage, 0.4, 0.6))
 		j.terms = t
 	}
 }
@@ -95,12 +95,12 @@ func (n *Node) WorthRaise(now clock.Time, to power.Watts) bool {
 		return false
 	case !n.hasMargin(from) && n.hasMargin(n.part(to)):
 		return true
-	case (n.Setting >= max(n.Peak, n.Want) || n.job.idles && n.Setting >= n.Want) && (credit < plenty || n.taken == 0): // or an idle machine, or one that has yet to be read, would spend its writes on spare watts
+	case n.Setting >= max(n.Peak, n.Want) && (credit < plenty || n.taken == 0): // or an idle machine, or one that has yet to be read, would spend its writes on spare watts
 		return false
 	}
 	wanted := n.part(min(max(n.Want, n.Setting), to)) - from
-	worth := toward(wanted, size, x_spareWorth) + x_evening*clamp(-n.ahead(), 0, size)
-	return worth >= t.raise*x_alone || max(t.gap, t.uneven)*worth/size >= t.raise && size > t.raise/3
+	worth := toward(wanted, size, spareWorth) + evening*clamp(-n.ahead(), 0, size)
+	return worth >= t.raise*alone || max(t.gap, t.uneven)*worth/size >= t.raise && size > t.raise/3
 }
 
 // IsUrgent reports whether the node's raise should go before others, since it is large or holds up a whole job.
@@ -111,7 +111,7 @@ func (n *Node) gap() float32 { return n.part(n.Share) - n.part(n.Setting) }
 // IsCrumb reports whether a raise to some setting leaves the node too far under its Share to be made yet.
 func (n *Node) IsCrumb(now clock.Time, to power.Watts) bool {
 	from, dear := n.part(n.Setting), dearth(max(n.Budget.wealth(now)-0.5, 1), plenty)
-	return n.part(to)-from < max(x_leastPiece, x_lastPiece*dear)*min(n.part(min(n.Share, n.Stage()))-from, toward(0.4, 1, dear))
+	return n.part(to)-from < max(leastPiece, lastPiece*dear)*min(n.part(min(n.Share, n.Stage()))-from, toward(0.4, 1, dear))
 }
 
 // Cut returns the watts that the node should give up, if another waits for them. It is 0 if that is not worth a write now.
@@ -121,11 +121,11 @@ func (n *Node) Cut(now clock.Time) (watts power.Watts, wait time.Duration) {
 	if n.Share >= n.Setting || n.Budget.wealth(now) < 1 || (size < glut || n.job.idles) && !n.Budget.Affords(now.Add(refill), 2) {
 		return 0, 0
 	}
-	worth := (size + x_evening*clamp(n.ahead(), 0, size)) / x_alone
+	worth := (size + evening*clamp(n.ahead(), 0, size)) / alone
 	if size > t.cut/3 {
 		worth = max(worth, -t.gap, t.uneven)
 	}
-	if worth < t.cut || size < toward(x_lastCut, lastIdleCut, is(n.job.idles))*dearth(n.Budget.wealth(now), plenty) {
+	if worth < t.cut || size < toward(lastCut, lastIdleCut, is(n.job.idles))*dearth(n.Budget.wealth(now), plenty) {
 		return 0, 0
 	}
 	size += lastSlack * is(n.Share < n.Want) * dearth(max(n.Budget.wealth(now)-1, 1), plenty)

@@ -76,9 +76,8 @@ func (j *job) planStage(v *view, e *Enclave) {
 	switch {
 	case j.size >= stagedJob:
 		inTime := isNew || isSolid && d.known >= stillKnown
-		most := v.bound + max(x_stageStep*(v.bound-j.members[0].part(0))/j.size, clearly)
-		most = max(most, d.former*is(X("former", 0) > 1))
-		if inTime && j.want > most && len(j.members) > 1 && toward(e.turnover, e.bustle, X("bustle", 0)) <= calm && (!isSolid || v.bound >= lowestStaged) {
+		most := v.bound + max(stageStep*(v.bound-j.members[0].part(0))/j.size, clearly)
+		if inTime && j.want > most && len(j.members) > 1 && e.turnover <= calm && (!isSolid || v.bound >= lowestStaged) {
 			*s = stage{most: most, from: *v, hasScouts: isSolid}
 		}
 	case j.isTiny() && e.crowd > 0.5 && isNew && v.bound > lowestCrowd && j.want > v.bound+crowdStep+clearly:
@@ -105,7 +104,7 @@ func (j *job) followStage(now clock.Time, v *view) {
 		return
 	}
 	// Unless a lower priority pays, the level bounds the raise, or nobody wants its watts.
-	harmless := s.scouted == 0 && s.beats >= levelBeats && s.beats < x_reserveBeats && (!j.isServed() || j.level >= water.TierPeak)
+	harmless := s.scouted == 0 && s.beats >= levelBeats && s.beats < reserveBeats && (!j.isServed() || j.level >= water.TierPeak)
 	if harmless || v.draw < s.from.draw-swing || s.beats > stepBeats || j.want < s.most-clearly {
 		s.release()
 	} else if !s.hasScouts {
@@ -138,7 +137,7 @@ func (s *stage) judgeScouts(rest, scouts *view) {
 		s.release()
 	case s.scouted > 0:
 		s.answer(max(scouts.draw, rest.draw))
-	case rest.held >= x_knownFrom || scouts.draw > rest.draw+scoutsLead:
+	case rest.held >= knownFrom || scouts.draw > rest.draw+scoutsLead:
 		s.most, s.scouted, s.beats = max(scouts.draw+clearly/2, s.most+clearly), scouts.draw, 0
 	default:
 		s.answer(rest.draw)
@@ -174,7 +173,7 @@ func (n *Node) mostWanted() float32 {
 	switch s := &n.job.stage; {
 	case s.scouted > 0:
 		return s.most + secondReserve
-	case n.isStaged() && s.beats < x_reserveBeats:
+	case n.isStaged() && s.beats < reserveBeats:
 		return s.most
 	}
 	return 1

@@ -16,7 +16,7 @@ func (n *Node) lead(at float32) float32 { return n.tilt * (at - n.part(0)) }
 // followTilts learns from the new readings how the job's nodes differ. A free node shows its demand, and in a hungry parallel
 // job the node that waits least needs most. Nothing is learnt while all are pinned, or while uneven settings explain the waits.
 func (j *job) followTilts(v *view) {
-	var count, draw, slack, scatter, uneven, raw, jitter, total, again float32
+	var count, draw, slack, scatter, uneven float32
 	for _, n := range j.members {
 		if r := &n.reading; r.fresh {
 			count, draw, slack = count+1, draw+r.draw-n.lead(r.draw), slack+r.bound-r.draw
@@ -29,25 +29,9 @@ func (j *job) followTilts(v *view) {
 	for _, n := range j.members {
 		if r := &n.reading; r.fresh {
 			scatter, uneven = scatter+abs(r.draw-draw-n.lead(draw))/count, uneven+abs(r.bound-draw-slack-n.lead(draw))/count
-			raw += abs(r.bound-draw-slack) / count
-			total += abs(r.draw-draw) / count
-			if n.led != 0 {
-				jitter, again = jitter+abs(r.draw-draw-n.led), again+1
-			}
-			n.led = r.draw - draw + 1e-6
 		}
 	}
-	zeros, nz := float32(tiltZeros), scatter
-	if X("quick", 0) > 0 {
-		uneven = min(uneven, raw)
-		if again >= 2 {
-			jitter *= 0.7 / again
-			// leads that are far larger than the change between a node's readings
-			sure := ramp(total, max(2*jitter, X("big", 0.03)), 0.02)
-			zeros, nz = toward(zeros, 0, sure), toward(nz, jitter, sure)
-		}
-	}
-	heed := ramp(slack, tellingSlack/2, tellingSlack) * toward(1, hungryHeed, v.hunger()) / (1 + nz*nz/(noisy*noisy))
+	heed := ramp(slack, tellingSlack/2, tellingSlack) * toward(1, hungryHeed, v.hunger()) / (1 + scatter*scatter/(noisy*noisy))
 	heed *= 1 - ramp(max(uneven, (v.bound-v.lowest)/3), evenWithin, evenWithin)*ramp(v.held, 0, 0.02)
 	for _, n := range j.members {
 		if r := &n.reading; r.fresh && heed > 0 {
@@ -56,7 +40,7 @@ func (j *job) followTilts(v *view) {
 				lead = max(lead, n.lead(draw))
 			}
 			n.heeded += heed
-			n.tilt = toward(n.tilt, clamp(lead/(draw-n.part(0)), -X("tilt", mostTilt), X("tilt", mostTilt)), heed*max(1/(n.heeded+zeros), tiltGain))
+			n.tilt = toward(n.tilt, clamp(lead/(draw-n.part(0)), -mostTilt, mostTilt), heed*max(1/(n.heeded+tiltZeros), tiltGain))
 		}
 		n.reading.fresh = false
 	}

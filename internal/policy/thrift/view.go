@@ -26,7 +26,7 @@ type view struct {
 func (v *view) straggles() bool { return v.lowest < v.bound-farBehind }
 
 // hunger says how surely the job would draw more, if nothing else is known of it.
-func (v *view) hunger() float32 { return ramp(v.held, unknownFrom, x_unknownWidth) }
+func (v *view) hunger() float32 { return ramp(v.held, unknownFrom, unknownWidth) }
 
 // held is 1 if the node draws all that it may, and 0 if it is clearly free. In a parallel job whose draws scatter, even the slowest node sometimes waits.
 func (r *reading) held(scatter float32) float32 {
