@@ -79,3 +79,5 @@
 - [On `redfish`, waits at barriers hid a small job's hunger](redfish-waits-hide-a-job.md)
 - [On `redfish`, a small job's raise came in pieces over 33 s](redfish-raise-in-pieces.md)
 - [On `redfish`, a node could not take back its own cut](redfish-own-cut-not-taken-back.md)
+- [On `redfish`, a cut or a dip passed for a job's need](redfish-cut-passes-for-a-need.md)
+- [On `redfish`, a job whose nodes differ stranded watts](redfish-uneven-job.md) (open in part)
