@@ -61,6 +61,9 @@ Each was measured when it was added, on the tuning files. Where several came tog
 | Ignore a busy node's readings at its floor | No fewer seeds broke |
 | Going back to the planner | It would lose more work on most rows above, and break four scripts again |
 
+A second attempt put 38 constants and several more rules behind switches, in commit 5b80d592. Two groups of rules stayed: those for [loose jobs](bugs/sharing/redfish-uneven-job.md) and for [cuts and dips](bugs/sharing/redfish-cut-passes-for-a-need.md).
+The others gained nothing. Their figures were lost in a restart of the machine.
+
 ## What stands in the way
 
 The breaks that we traced late in a run were of nodes, or their donors, that had spent the six writes of their first minute. A step costs the job one of those and its donors another.

@@ -1,6 +1,6 @@
 # On `redfish`, a cut or a dip passed for a job's need
 
-**Found by** a [comparison with 0.6.0](../../no-worse-than-0.6.md), by a model. The long dip was first seen by an independent test.
+**Found by** a [comparison with 0.6.0](../../steps-for-writes.md#what-failed), by a model. The long dip was first seen by an independent test.
 
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
