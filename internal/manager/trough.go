@@ -144,7 +144,7 @@ func (n *member) lastDrawn() power.Watts {
 // noteFall does nothing unless the node's reading is well under what it drew. The root takes the difference off the ramp.
 func (n *member) noteFall(now clock.Time) {
 	t := &n.trough
-	from, level := t.fellFrom, max(t.fellTo, n.Floor)
+	from, level := min(t.fellFrom, n.Floor+n.lease.Offer()), max(t.fellTo, n.Floor) // what it has been cut since has left the ramp already
 	if t.fellFrom, t.listed = 0, false; wire.Fell(from-level, n.Range.Span()) {
 		n.enclave.ramp.shed += from - level
 		if t.before = max(t.before, from); n.enclave.ramp.band == 0 {

@@ -157,19 +157,28 @@ func (s *State) checkLaterLimits(total rise, inCircuits map[*Circuit]rise) *Refu
 				kept += after.aside
 			}
 		}
-		if more := r.byHolds + r.more.aside + r.more.untested; r.more.needed+more > 0 && ahead.isPromised(l) {
-			kept = max(kept, ahead.keptAboveFloors(c)+more)
+		more := r.byHolds + r.more.aside + r.more.untested
+		if watts, found := ahead.promised(l); found && r.more.needed+more > 0 {
+			if withHolds := max(kept, ahead.keptAboveFloors(c)+more); ahead.room(c).Under(watts).lacksOnly(withHolds, floors) {
+				return room.refuseKept(l, floors, withHolds)
+			}
 		}
-		if room.Beside(floors) >= 0 && room.Beside(floors+kept) < 0 {
+		if room.lacksOnly(kept, floors) {
 			return room.refuseKept(l, floors, kept)
 		}
 	}
 	return nil
 }
 
+// lacksOnly reports whether the floors fit, but not with what is kept above them.
+func (r Room) lacksOnly(kept, floors power.Watts) bool {
+	return r.Beside(floors) >= 0 && r.Beside(floors+kept) < 0
+}
+
 // checkLaterLimitIn refuses to give a promised limit the nodes of a new circuit, if those may keep more than it allows.
 func (s *State) checkLaterLimitIn(w *rewiring, successor *Circuit, l *NamedLimit, ahead *prospects) *Refusal {
-	if !s.isToCome(l) || !ahead.isPromised(l) {
+	promised, found := ahead.promised(l)
+	if !s.isToCome(l) || !found {
 		return nil
 	}
 	floors, kept := s.LowestLimit(successor), successor.floors.aside+successor.floors.untested
@@ -183,9 +192,9 @@ func (s *State) checkLaterLimitIn(w *rewiring, successor *Circuit, l *NamedLimit
 			}
 		}
 	}
-	old, room := s.Circuit(l.Circuit), s.RoomUnder(successor, Worst).Under(l.Watts)
-	if kept > 0 && room.Beside(floors+kept) < 0 && floors+kept > s.Needed(old)+ahead.keptAboveFloors(old) {
-		return room.refuseKept(l, floors, kept)
+	old, room := s.Circuit(l.Circuit), s.RoomUnder(successor, Worst)
+	if kept > 0 && room.Under(promised).Beside(floors+kept) < 0 && floors+kept > s.Needed(old)+ahead.keptAboveFloors(old) {
+		return room.Under(l.Watts).refuseKept(l, floors, kept)
 	}
 	return nil
 }

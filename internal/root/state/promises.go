@@ -66,10 +66,13 @@ func (sc *Schedule) endPromises() {
 	}
 }
 
-// isPromised reports whether a request must leave a later limit its room for holds.
-func (p *prospects) isPromised(l *NamedLimit) bool {
-	promise, _ := find(p.s.Schedule.Promises, l.Name)
-	return promise.Watts == l.Watts || !p.mayBeBroken(l)
+// promised returns the watts under which a request must leave a later limit its room for holds, if any.
+func (p *prospects) promised(l *NamedLimit) (watts power.Watts, found bool) {
+	if !p.mayBeBroken(l) {
+		return l.Watts, true
+	}
+	promise, found := find(p.s.Schedule.Promises, l.Name)
+	return promise.Watts, found
 }
 
 // Shortfall is a promised limit that has less room than the nodes with holds under it could keep.

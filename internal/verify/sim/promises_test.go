@@ -184,3 +184,13 @@ func TestALoweredLimitHoldsNobodyBackOutsideItsHours(t *testing.T) {
 	s.wait(6 * time.Second)
 	s.demandOfPair(1, 2000)
 }
+
+func TestAHoldIsWeighedAgainstTheOldPromiseOfALoweredLimit(t *testing.T) {
+	s := newHoldScript(t, "n1", datasheet.KeepSetting)
+	s.enforce(s.limitAhead("", 4*lowest+2000))
+	s.save(state.Request{Kind: state.ChangeLimit, Name: "dr", Watts: 4*lowest + 800, Times: &state.Times{}})
+	q := s.ask(state.Request{Kind: state.SetHardware, Nodes: "n[2-4]", Hold: datasheet.KeepSetting.Spec()})
+	if s.until("the request is answered", func() bool { return q.answered }); q.result.Refusal == nil || q.result.Refusal.Code != state.UnderFloors {
+		t.Fatalf("the hold would have the nodes cut until the limit starts, and its refusal is %v", q.result.Refusal)
+	}
+}

@@ -103,3 +103,4 @@
 - [A later limit lost its room for holds to changes that raise no floor](later-limit-loses-its-room-for-holds.md)
 - [A load, or a hall's hold, took the room of a later limit that was called enforced](later-limit-loses-room-to-loads-and-halls.md)
 - [A quarantine's reserve counted inside a lease that had been cut under it](reserve-counted-inside-a-cut-lease.md)
+- [A hold that followed a limit's lowering held the machine down all day](hold-after-a-lowering-binds-all-day.md)
