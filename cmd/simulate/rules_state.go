@@ -18,7 +18,7 @@ var stateRules = []rule{
 	{"a cap must fit floors that are not yet reserved (trap 4)", "root/state/budget.go", "return floors.needed", "return floors.reserved"},
 	{"a raise waits while it would pass a later limit", "root/state/turns.go", "s.Format() >= Format7 || s.Format() >= Format5", "s.Format() >= Format5"},
 	{"a floor leaves a later limit room for nodes that may not follow it", "root/state/cominglimits.go", ">= 0 && r.Beside(floors+kept) < 0", ">= 0 && false"},
-	{"an import leaves a later limit room for holds", "root/state/cominglimits.go", "kept > 0 && room.Beside(", "kept < 0 && room.Beside("},
+	{"an import leaves a later limit room for holds", "root/state/cominglimits.go", "kept > 0 && room.Under(promised).Beside(", "kept < 0 && room.Under(promised).Beside("},
 	{"a load that takes a later limit's room waits for it", "root/state/promises.go", "s.kept(short) <= short.Room", "s.kept(short) >= 0"},
 	{"a raised limit keeps its promise", "root/state/promises.go", "with(sc.Promises, Promise{l.Name, max(l.Watts, p.Watts), p.Taken})", "without(sc.Promises, l.Name)"},
 	{"a promise follows a limit that is lowered in its hours", "root/state/promises.go", "follows && ", "follows && false && "},

@@ -74,7 +74,7 @@ var (
 		"A root cannot write its records of jobs. While it leads, `usage` and `backup` fail",
 		RootDiskStalled)
 	BillsIncomplete = declare("bills_incomplete", ticket,
-		"A bound has left gaps in bills within a day, or today's jobs have no room for their records")
+		"A bound has left bills incomplete within a day, or today's jobs have no room for their records")
 
 	// This is not the real cluster.
 	Rehearsal = declare("rehearsal", ticket,
