@@ -1,12 +1,15 @@
 package sim
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
+	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/state"
 )
@@ -107,7 +110,7 @@ func TestChangesOfTheRosterHideNoUngatedNodesSilence(t *testing.T) {
 	}
 }
 
-func TestRoomIsMadeForAnUngatedNodeAsSoonAsItFallsSilent(t *testing.T) {
+func TestRoomIsMadeForAnUngatedNodeAsSoonAsItsLeaseEnds(t *testing.T) {
 	for _, device := range []string{"ideal", "inband", "gpu"} {
 		t.Run(device, func(t *testing.T) {
 			const limit = 4*lowest + 3000
@@ -121,7 +124,7 @@ func TestRoomIsMadeForAnUngatedNodeAsSoonAsItFallsSilent(t *testing.T) {
 			others := func() power.Watts { return s.node(2).limit() + s.node(3).limit() + s.node(4).limit() }
 			before := others()
 			resume := s.isolate(n.self())
-			if s.wait(1500 * time.Millisecond); highest+others() > limit {
+			if s.wait(lease.NodeTerm + 750*time.Millisecond); highest+others() > limit {
 				t.Fatalf("its pods would pass the cap: %s", s.potentials())
 			}
 			for range 100 {
@@ -137,5 +140,40 @@ func TestRoomIsMadeForAnUngatedNodeAsSoonAsItFallsSilent(t *testing.T) {
 				t.Errorf("the others have not got %v back: %s", before, s.potentials())
 			}
 		})
+	}
+}
+
+func TestUngatedNodesKeepTheirSettingsThroughACutOfTwoSeconds(t *testing.T) {
+	for _, device := range []string{"ideal", "inband", "gpu"} {
+		for count := 1; count <= 4; count++ {
+			t.Run(fmt.Sprint(device, count), func(t *testing.T) {
+				sheet, _ := datasheet.Named(device)
+				s := newScriptOn(t, sheet, 3, 3000)
+				for _, n := range s.world.nodes[:4] {
+					n.ungated = true
+					s.restart(n.self())
+					s.wait(130 * time.Millisecond)
+				}
+				s.wait(20 * time.Second)
+				watch := func(length time.Duration) {
+					s.watchUntil(s.seconds()+length.Seconds(), func() {
+						if slices.ContainsFunc(s.world.nodes[:4], func(n *node) bool { return n.limit() < lowest+650 }) {
+							t.Fatalf("a node was cut: %s", s.potentials())
+						}
+					})
+				}
+				for range 10 { // each begins at another time between two reports
+					var lifts []func()
+					for _, n := range s.world.nodes[:count] {
+						lifts = append(lifts, s.isolate(n.self()))
+					}
+					watch(2 * time.Second)
+					for _, lift := range lifts {
+						lift()
+					}
+					watch(3070 * time.Millisecond)
+				}
+			})
+		}
 	}
 }

@@ -86,6 +86,7 @@
 - [A kept session outlived a change of account](old-session-outlives-its-account.md)
 - [A machine that drew more than its highest setting counted at that setting](overdraw-past-the-range.md)
 - [Pods ran before their guard](pods-run-before-their-guard.md)
+- [A brief cut floored a DaemonSet's nodes](blip-floors-daemonset-nodes.md)
 - [A power cycle passed an undecided test](power-cycle-passes-an-undecided-test.md)
 - [`device restore` waited in vain for a node that was off](powered-down-node-cannot-be-restored.md)
 - [A proven limit was trusted after it may have been lost](proven-limit-outlives-its-proof.md)
