@@ -70,7 +70,7 @@ var managerRules = []rule{
 	{"under a ramp, watts that were given up are not shared out again", "manager/raises.go", "e.awaitsRamp()", "false"},
 	{"a ramp starts again for a node that fell to its floor", "manager/ramp.go", "n.sent.headroom > 0 &&", "false &&"},
 	{"a floor that replaces headroom comes off the ramp", "manager/rampfloors.go", "n.enclave.giveUp(now, covered)", ""},
-	{"a dip's watts come off the ramp", "manager/trough.go", "n.enclave.ramp.shed += from - level", ""},
+	{"a dip's watts come off the ramp", "manager/trough.go", "n.enclave.ramp.shed += t.drawn - level", ""},
 	{"under a ramp, a node is held where it dipped to", "manager/trough.go", "min(need.Want, n.regained(now)+n.enclave.ramp.band-n.Floor)", "need.Want"},
 	{"a job's minimum comes before any priority", "manager/demand.go", "need.Least = least - n.kept", "_ = least"},
 	{"an idle node's lower floor adds nothing to the ramp", "manager/rampfloors.go", "uncover(now, min(from, draw)", "uncover(now, from"},

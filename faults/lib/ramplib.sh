@@ -25,11 +25,11 @@ for n in "123": bg("root", "--id", n, "--data", D + "/data-" + n, "--create", "-
 wl("token", "whoami", "--timeout", "30s")
 bg("manager", "--id", "1", "--listen", NET + ".10:0")
 for job in {g["job"] for g in groups} - {None}: wl("job", "start", job, ",".join(hosts(g) for g in groups if g["job"] == job), "--no-wait")
+for i, g in enumerate(groups):  # the agents start a tenth of a second apart
+    with open("%s/%d.csv" % (D, i), "w") as f: f.writelines("%.2f,%d\n" % (k / HZ, g["demand"](k / HZ - LEAD + i / 10 + .001)) for k in range(HZ * (LEAD + seconds + 10)))
+begun = time.monotonic(); zero = begun + LEAD + .03
 for i, g in enumerate(groups):
-    with open("%s/%d.csv" % (D, i), "w") as f: f.writelines("%.2f,%d\n" % (k / HZ, g["demand"](k / HZ - LEAD)) for k in range(HZ * (LEAD + seconds + 10)))
-for i, g in enumerate(groups):
-    bg("node", "--name", hosts(g), "--listen", NET + ".20:0", "--trace", "%s/%d.csv" % (D, i)); g["zero"] = time.monotonic() + LEAD + .03; time.sleep(.03)
-zero = groups[0]["zero"]
+    time.sleep(max(begun + i / 10 - time.monotonic(), 0)); bg("node", "--name", hosts(g), "--listen", NET + ".20:0", "--trace", "%s/%d.csv" % (D, i))
 time.sleep(zero - 4 - time.monotonic()); wl("ramp", "set", "%dkW/min" % rate, "--no-wait")
 files = [mmap.mmap(os.open("%s/dev/n%04d.device" % (D, n + 1), os.O_RDONLY), 384, prot=mmap.PROT_READ) for n in range(nodes)]
 def setting(f, uptime):
@@ -45,7 +45,7 @@ for k in range(10 * seconds):
 ahead, lowest, lacks = 0, 1e18, []
 for k in range(len(looks)):
     bounds = [max(column) for column in zip(*looks[max(k - round(10 * settle), 0):k + 1])]
-    each = [(g["job"], g["demand"](zero + k / 10 - g["zero"]), b) for g in groups for b in bounds[g["first"] - 1:][:g["count"]]]
+    each = [(g["job"], g["demand"](k / 10 + .05), b) for g in groups for b in bounds[g["first"] - 1:][:g["count"]]]
     draw = sum(min(d, b) for _, d, b in each); level = draw - rate * k / .6
     if k >= 10 * int(os.environ.get("FROM", 0)): lowest = min(lowest, level); ahead = max(ahead, level - lowest)
     steady = [max(d - b, 0) for job, d, b in each if job == "steady"] or [0]; lacks.append(sum(steady) / len(steady))

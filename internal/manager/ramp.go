@@ -90,7 +90,6 @@ func (e *enclave) setRampRate(now clock.Time, rate power.Rate) {
 		}
 	}
 	e.ramp.rate = rate
-	e.findJobFalls()
 	e.listAll()
 }
 

@@ -131,15 +131,3 @@ func TestAWokenNodesOldDrawPutsNoHeldWattsBackOnTheRamp(t *testing.T) {
 		t.Errorf("%v has fallen, and %v is off the ramp", d.summary.Fallen, d.summary.OffRamp)
 	}
 }
-
-// The node fell alone, which was too little for a dip of its job, and the ramp has since followed its want down.
-func TestAnOldFallDoesNotLeaveTheRampAgainWhenItsJobDips(t *testing.T) {
-	d := newServingDesk(0)
-	d.offer.Ramp = someRamp
-	d.lower(1000)
-	n := d.members["n1"]
-	n.trough.fellFrom, n.trough.fellTo = 3100, 1900
-	if n.noteFall(d.now); n.enclave.ramp.shed != n.Floor+n.lease.Offer()-1900 {
-		t.Errorf("with a setting of %v, %v came off the ramp", n.Floor+n.lease.Offer(), n.enclave.ramp.shed)
-	}
-}

@@ -24,10 +24,6 @@ type trough struct {
 	before power.Watts // under a band, the most that it drew before a fall, which a window shows in pieces. It may return there in one step
 	run    uint64      // of the agent that told of drawn
 
-	job              *jobFall
-	fellFrom, fellTo power.Watts // a fall that its job has yet to share; 0 if there is none
-	listed           bool        // among its job's fallen
-
 	jobBegan  clock.Time  // when its job last changed
 	base      power.Watts // the least that it has drawn since its want became a guess; 0 before its first report
 	shown     power.Watts // the most that it has drawn since then, which a later cut does not disprove
@@ -50,9 +46,7 @@ type trough struct {
 	swing swing
 }
 
-func (t *trough) beginJob(now clock.Time) {
-	t.low, t.before, t.shown, t.jobBegan, t.job, t.fellFrom = 0, 0, 0, now, nil, 0
-}
+func (t *trough) beginJob(now clock.Time) { t.low, t.before, t.shown, t.jobBegan = 0, 0, 0, now }
 
 // watchDraw takes in a report's draw.
 func (n *member) watchDraw(now clock.Time, r *wire.Report) {
@@ -63,8 +57,8 @@ func (n *member) watchDraw(now clock.Time, r *wire.Report) {
 	if r.Draw == 0 { // its agent has just started, and has no reading yet
 		return
 	}
-	if n.enclave.ramped() {
-		n.followJobFall(now, max(r.Draw, n.Floor), r.Fell || r.Run != t.run) // a new run cannot know of a fall since the last one
+	if r.Fell || r.Run != t.run && n.enclave.ramped() { // a new run cannot know of a fall since the last one
+		n.noteFall(now, r.Draw)
 	}
 	t.drawn, t.run = r.Draw, r.Run
 	n.watchSwing(now, r)
@@ -141,16 +135,15 @@ func (n *member) lastDrawn() power.Watts {
 	return t.drawn
 }
 
-// noteFall does nothing unless the node's reading is well under what it drew. The root takes the difference off the ramp.
-func (n *member) noteFall(now clock.Time) {
-	t := &n.trough
-	from, level := min(t.fellFrom, n.Floor+n.lease.Offer()), max(t.fellTo, n.Floor) // what it has been cut since has left the ramp already
-	if t.fellFrom, t.listed = 0, false; wire.Fell(from-level, n.Range.Span()) {
-		n.enclave.ramp.shed += from - level
-		if t.before = max(t.before, from); n.enclave.ramp.band == 0 {
+// noteFall does nothing unless a reading is well under what the node drew. The root takes the difference off the ramp.
+func (n *member) noteFall(now clock.Time, level power.Watts) {
+	t, level := &n.trough, max(level, n.Floor)
+	if wire.Fell(n.lastDrawn()-level, n.Range.Span()) {
+		n.enclave.ramp.shed += t.drawn - level
+		if t.before = max(t.before, t.drawn); n.enclave.ramp.band == 0 {
 			t.before = 0
 		}
-		t.shown, t.low, t.at = 0, min(level, n.regained(now)), now
+		t.drawn, t.shown, t.low, t.at = level, 0, min(level, n.regained(now)), now
 		n.wake()
 	}
 }
@@ -169,7 +162,7 @@ func (n *member) underRamp(now clock.Time, need allocate.Need) allocate.Need {
 	if !n.enclave.ramped() {
 		return need
 	}
-	if drawn := max(n.lastDrawn(), n.beforeUnnotedFall()) - n.Floor; drawn-need.Want > n.Range.Span()/32 {
+	if drawn := n.lastDrawn() - n.Floor; drawn-need.Want > n.Range.Span()/32 {
 		need.Want = drawn
 	}
 	need.Want, need.Peak = min(need.Want, n.regained(now)+n.enclave.ramp.band-n.Floor), need.Want

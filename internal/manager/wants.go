@@ -32,7 +32,6 @@ type outlook struct {
 // groupByJob must follow each change of the roster.
 func (e *enclave) groupByJob(now clock.Time) {
 	e.findSpanningJobs()
-	e.findJobFalls()
 	e.wants.Regroup(now, func(yield func(*estimate.Node, *wire.Member) bool) {
 		for _, n := range e.members {
 			if !yield(&n.estimate, &n.Member) {

@@ -125,3 +125,23 @@ func TestANewLeaderDoesNotTakeOldFallsOffTheRampAgain(t *testing.T) {
 	s.leader().down()
 	s.watchUntil(s.seconds()+3, func() { s.demandAbout(6000) })
 }
+
+// The first job's draw is steady, though each of its nodes swings. Settings that stayed at their peaks would let the next job rise to them at once.
+func TestARampHoldsNodesThatDipInTurn(t *testing.T) {
+	t.Parallel()
+	day, err := scenario.Parse([]byte(`
+machine: {nodes: 256, cap: 793kW, nodes_per_process: 64, device: inband}
+duration: 45s
+jobs:
+  - {id: a, nodes: "n[0001-0256]", end: 40s, power: [[0s, 3000], [1s, 2500]], period: 2s, skew: 2s}
+  - {id: b, nodes: "n[0001-0256]", start: 40s, power: 3100}
+`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	const second = int(time.Second / audit.SamplePeriod)
+	series := playUnderRamp(t, day, 60_000)
+	if jump := series[42*second].Draw - series[39*second].Draw; jump > 19*power.Kilowatt {
+		t.Errorf("the draw rose by %v in 3 s, and the ramp allows 3 kW and a lead of 16", jump)
+	}
+}

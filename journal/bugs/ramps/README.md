@@ -48,4 +48,3 @@
 - [A takeover spent watts that had left the ramp](takeover-spends-held-watts.md)
 - [One move after another hid a fall from the ramp](transits-hide-a-fall.md)
 - [Unseen lapses, unheard enclaves and margins broke a ramp](unseen-lapses-and-margins.md)
-- [Old falls came off a ramp a second time](old-falls-leave-the-ramp-twice.md)

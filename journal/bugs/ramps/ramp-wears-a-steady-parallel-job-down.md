@@ -11,7 +11,7 @@
 **A second cause.** On `inband` such a job sank to 1.45 kW within 10 s, under 0.6.0 too (`ramp-wears-a-job-on-quick-devices-down`). In the simulator it did so on every device.
 A node's wait at a barrier passed for a dip, and the node was held there. That made all the others wait, and so they were held too.
 
-**Fix.** A node's fall counts only once the mean of its job's nodes in the enclave has fallen, by as much as a sensor with a window of a second would show. For five minutes after such a dip, and under a band, each fall counts as before.
+**A fix that was undone** (commits f91ca345, 230df543 and 6c7930e9). A node's fall counted only once the mean of its job's nodes in the enclave has fallen, by as much as a sensor with a window of a second would show. For five minutes after such a dip, and under a band, each fall counts as before.
 These are simulated draws of the script's machine after 40 s, in kW. It wants 160, and draws 122 with the job held where it waits.
 
 | | `inband`, barriers every 0.2 s | `bmc`, every 2 s | `gpu`, every 2 s | Steepest rise of a job with brief dips on `bmc`, of 30 allowed |
@@ -24,9 +24,18 @@ These are simulated draws of the script's machine after 40 s, in kW. It wants 16
 
 While a fall waited to be judged, the ramp followed the node's want down, and then lost those watts again. `TestTimeUnderARampOrAtTheFloorCountsAsThrottled` caught that, and the want now stays up until then.
 
-**Cost.** A quick sensor's fall is no longer held if it would lower a second's mean by under 1/32 of the range, such as one of 1.2 kW for 50 ms. No reading tells that from a wait. Slow sensors never saw it.
+**Why it was undone.** An independent test, by a model, found two bugs in it. Falls that had waited came off the ramp a second time, and a steady job paid (`old-falls-leave-the-ramp-twice`). Noting them from no higher than the setting mended that.
+The other broke the ramp (`nodes-that-dip-in-turn-jump-a-ramp`). If a job's nodes dip in turn, nobody is held, so the settings stay above its draw, and the next job rises to them at once.
 
-**Still open.** A reading of an instant may be of a fall of any length, so it counts in full (`ramp-holds-a-job-where-it-waits`). Waiting for a second reading kept the job's watts there, but real dips then came off the ramp twice, and a steady job paid.
-A parallel job that really dips can still be held where its nodes wait, which is lower. With 4% of noise on `bmc`, the job stalled for some seconds in one simulated run, which was not traced.
+| kW ahead of a ramp of 60 kW a minute, 256 nodes, real processes | `inband`, swings out of step | `bmc`, 20% of noise |
+|---|---|---|
+| 0.6.0 | 6.1 | 17 |
+| Each fall counts | 6.6 | 17 |
+| Only a job's dip counts | **21, 22** | **60, 61** |
+| And any fall that outlasts the window by 0.5 s | not run | **32** |
 
-**Test.** `TestARampTakesNoWaitsAtBarriersForDips`. The first cause has only `ramp-wears-a-steady-parallel-job-down`, since the bound made no difference in 24 simulated runs.
+A job whose nodes wait in turn is just such a job. Whatever lies between its settings and its mean draw can be drawn at once, so a ramp with no band cannot both hold and leave that job its peaks. A broken ramp is worse than lost work, and a band gives the room.
+
+**Still open:** `ramp-wears-a-job-on-quick-devices-down`.
+
+**Tests.** `TestARampHoldsNodesThatDipInTurn` fails with the fix that was undone. The first cause has only `ramp-wears-a-steady-parallel-job-down`, since the bound made no difference in 24 simulated runs.
