@@ -207,6 +207,9 @@ func (b *Book) inheritRecord(r *Run, i *Inheritance) {
 	case b.freesShare(r, &i.Record):
 		b.freeShare(r, &i.Record)
 	default:
+		if i.Sums.Gap == 0 && b.overrules(r, &i.Record) && r.Undated.Until <= r.Outdated.Dated.From+DateSlack { // the record speaks for the time before the dates
+			b.SetUndated(r, 0, 0)
+		}
 		b.withdrawPart(r, i.Ended)
 		if r.Saved = new(i.Record); b.Format7 && (i.Measured >= r.Copy.Millis || !i.EndGuessed) && i.Sums.Had <= r.nodeMillis(r.Period)+int64(i.Nodes)*DateSlack {
 			r.Copy = Slice{b.filed(i), i.measurement()}

@@ -21,7 +21,8 @@ type outdated struct {
 
 	Dated Period `cbor:",omitzero"` // the time for which a scheduler has dated its job since the last recovery
 
-	Restaked Period `cbor:",omitzero"` // the time for which those dates have changed a share that it had
+	Held     []Stake `cbor:",omitempty"` // its record's, if that has one for all its time
+	Restaked Period  `cbor:",omitzero"`  // the time for which those dates have changed a share that it had
 
 	// These are node-milliseconds, as in the last file that was read: those that the run had to itself, shared, and left as a gap.
 	Alone, Shared, Gap int64 `cbor:",omitempty"`
@@ -63,6 +64,7 @@ func (b *Book) takeFiled(i *Inheritance) {
 	} else if i.Number != 0 {
 		r.Outdated.Within = i.On
 	}
+	r.Outdated.Held = i.stakes()
 	r.Filed, r.Outdated.Alone, r.Outdated.Shared, r.Outdated.Gap = b.filed(i), i.Measured-i.Shared, i.Shared, i.Sums.Had-i.Measured
 }
 
@@ -200,9 +202,13 @@ func (b *Book) outdateMoved(r *Run) {
 	}
 }
 
-// outdateRestaked is for a run whose share dates have changed. It and its neighbours may owe more, or less.
+// outdateRestaked is for a run that dates have given another share than its file had. It and its neighbours may owe more, or less.
 func (b *Book) outdateRestaked(r *Run) {
-	for _, changed := range b.datedPlaces(r).during(r.Outdated.Restaked) {
+	restaked := r.Outdated.Restaked
+	if len(r.Outdated.Held) > 0 { // the lost log may have had those dates too
+		restaked = r.heldOtherThan(r.Outdated.Held, r.Filed)
+	}
+	for _, changed := range b.datedPlaces(r).during(restaked) {
 		near, _ := b.index.near(changed)
 		for _, other := range near {
 			for _, both := range b.datedPlaces(other) {

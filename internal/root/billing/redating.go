@@ -87,8 +87,18 @@ func (b *Book) overrules(r *Run, kept *Record) bool {
 	isDated := dated.From <= max(earlier, b.LastLost.From)+DateSlack && earlier <= dated.Until
 	overlaps := func(other *Run) bool { return other != r && other.Overlaps(r.Period) } // a file has brought it since
 	slack := int64(kept.Nodes) * DateSlack
-	differs := own.Lasted != kept.Lasted || own.Measured > kept.Measured+slack || r.Resized > b.LastLost.Until && (own.Sums.Had != kept.Sums.Had || own.AllNodes() != kept.AllNodes())
+	differs := b.endsElsewhere(r, kept) || own.Measured > kept.Measured+slack || r.Resized > b.LastLost.Until && (own.Sums.Had != kept.Sums.Had || own.AllNodes() != kept.AllNodes())
 	return differs && isDated && !slices.ContainsFunc(b.byID[r.ID], overlaps)
+}
+
+// endsElsewhere reports whether a run's end is another than its kept record's. Two dates of one end may differ, so a record with no gap stands, unless the job's next run begins between them.
+func (b *Book) endsElsewhere(r *Run, kept *Record) bool {
+	recorded := r.From + kept.Lasted
+	between := Period{min(r.Until, recorded), max(r.Until, recorded)}
+	beginsThere := func(next *Run) bool {
+		return next != r && next.Length() > 0 && between.From <= next.From && next.From <= between.Until
+	}
+	return between.Length() > DateSlack || between.Length() > 0 && (between.From == r.From || kept.Sums.Gap > 0 || kept.EndGuessed || slices.ContainsFunc(b.byID[r.ID], beginsThere))
 }
 
 // doubleOf returns a run that dates have added, all as a gap, mostly where a kept record of its job already is. The book lacks that record.

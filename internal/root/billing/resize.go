@@ -12,9 +12,12 @@ func (b *Book) StaysBetween(r *Run, from, until int64) []Stay {
 	return slices.DeleteFunc(slices.Clone(r.Stays), func(s Stay) bool { return len(s.Nodes) == 0 || !s.Overlaps(p) })
 }
 
-// Resize says which nodes some runs had between two dates that have passed.
+// Resize says which nodes some runs had between two dates that have passed, or from one until Forever.
 func (b *Book) Resize(runs []*Run, from, until int64, nodes ranges.Set, hostlist string) {
 	region := Region{nodes, Period{b.timeOf(from), b.timeOf(until)}}
+	if until == Forever {
+		region.Until = Forever
+	}
 	for _, r := range runs {
 		copied, _ := r.copied()
 		if !b.Format7 {

@@ -61,7 +61,8 @@ func (b *Book) Recover(epoch uint64, kept, listed int64) {
 	if b.Format7 {
 		b.AwaitsFiles, b.PaidElsewhere, b.KnownBefore, b.LastKeptRun = true, nil, b.KnownSince, b.LastRun
 		for _, r := range b.bySerial {
-			r.Filed, r.Outdated.Recorded, r.Outdated.Dated, r.Outdated.Restaked = Period{}, false, Period{}, Period{}
+			r.Filed, r.Outdated.Recorded, r.Outdated.Dated = Period{}, false, Period{}
+			r.Outdated.Held, r.Outdated.Restaked = nil, Period{}
 		}
 	}
 	b.LastRecord, b.KnownSince, b.InDoubt = epoch<<32, b.Now, true

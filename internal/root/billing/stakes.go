@@ -61,11 +61,22 @@ func (b *Book) DateStakes(r *Run, stakes []Stake, from, until int64, reach Reach
 	if p.Until >= r.Until-reach.After {
 		p.Until = Forever
 	}
-	if b.Format7 && b.Inheriting() && len(r.Stakings) > 0 && len(stakes) > 0 {
-		_, changed := withStakes(r.Stakings, stakes, p)
-		r.Outdated.Restaked = r.Outdated.Restaked.covering(changed.within(r.Period))
+	if b.Format7 && b.Inheriting() && len(stakes) > 0 {
+		r.Outdated.Restaked = r.Outdated.Restaked.covering(r.heldOtherThan(stakes, p))
 	}
 	b.setStakes(r, stakes, p)
+}
+
+// heldOtherThan returns the part of a period in which the run is known to have had other stakes than those.
+func (r *Run) heldOtherThan(stakes []Stake, p Period) (other Period) {
+	until := int64(Forever)
+	for _, s := range slices.Backward(r.Stakings) {
+		if len(s.Stakes) > 0 && !sameStakes(stakes, s.Stakes) {
+			other = other.covering(Period{s.From, until}.within(p).within(r.Period))
+		}
+		until = s.From
+	}
+	return other
 }
 
 // setStakes leaves alone what was counted long ago with no stakes. No stakes change nothing.

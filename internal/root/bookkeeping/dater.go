@@ -84,12 +84,13 @@ type KnownRun struct {
 	Started, Ended            int64 // Ended is 0 while it runs
 	UndatedFrom, UndatedUntil int64 // as given to setUndated
 	Stepped                   int64 // by how much the clocks have been stepped since Started was read; the other dates are by the present clocks
-	CarriedFrom               int64 // when it began, if a backup has brought it back or a month's end has cut it off; or 0
+	CarriedFrom               int64 // when it began, if a backup has brought it back or a month's end has cut it off; 1 if it may go on from such a run; or 0
 	Owner                     billing.Owner
-	Resumed                   bool // it was said to go on from a suspension
-	Late, Kept, Unfinished    bool // as in stretch
-	LateStart, LateEnd        bool // likewise
-	Copied                    bool // only a root's file had it
+	Resumed                   bool  // it was said to go on from a suspension
+	Late, Kept, Unfinished    bool  // as in stretch
+	LateStart, LateEnd        bool  // likewise
+	Copied                    bool  // only a root's file had it
+	Recorded                  int64 // the end in a record with no gap that a file has kept of it, or 0
 	EndGuessed, Final         bool
 }
 
@@ -102,6 +103,9 @@ func RunsOf(book *billing.Book, id string) (runs []KnownRun) {
 			known.Ended = book.DateOf(r.Until)
 		}
 		known.Copied, known.LateStart, known.LateEnd = r.CopiedAt != 0, r.LateStart, r.CopiedAt != 0 && r.Outdated.Gap > 0
+		if r.Outdated.Recorded && r.Filed.Length() > 1 && r.Outdated.Gap == 0 {
+			known.Recorded = book.DateOf(r.Filed.Until)
+		}
 		if r.Undated.Length() > 0 {
 			known.UndatedFrom, known.UndatedUntil = book.DateOf(r.Undated.From), book.DateOf(r.Undated.Until)
 		}

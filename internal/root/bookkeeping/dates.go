@@ -42,7 +42,7 @@ func (d *Dater) DateRuns(lines []Line, dates *Dates, last *LastList) {
 			}
 			if resized {
 				had := between(t.asStart(max(run.Started, period.From)), t.asEnd(min(cmp.Or(run.Ended, stillRuns), period.Until)))
-				t.allocations = append(t.allocations, allocation{had, line.Nodes})
+				t.allocations = append(t.allocations, allocation{had, line.Nodes, t.outdatesBackup(run, period.Until)})
 			}
 			if len(t.booked)+len(t.allocations) > 0 && line.Nodes != "" && len(t.numbersOf(line.Nodes)) == 0 {
 				follow = func(run DatedRun, period Interval, restart int64) {
@@ -63,7 +63,6 @@ func (d *Dater) DateRuns(lines []Line, dates *Dates, last *LastList) {
 			t.doubtUnseenResize(run.Ended)
 		}
 		if d.followsRecovery() {
-			t.endIfMoved(run, period.Until)
 			t.dropEmptyGuesses(period)
 		}
 		if t.save(); d.followsRecovery() { // also the runs whose ends were guessed until now

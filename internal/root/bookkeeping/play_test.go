@@ -33,6 +33,9 @@ type play struct {
 	keeper    *joblog.Keeper
 	filesRead int64
 
+	kept   map[string][]billing.Record // what the file had at the first restore, if that was written whole and is never lost
+	keptAt int64
+
 	snapshot, records []byte // the backup
 	trace             func(*play, state.Command)
 }
@@ -59,6 +62,10 @@ func (p *play) run() map[string][]billing.Record {
 		e.do()
 	}
 	defer p.keeper.Close()
+	return p.bills()
+}
+
+func (p *play) bills() map[string][]billing.Record {
 	must(0, p.keeper.Save(true))
 	records := map[string][]billing.Record{}
 	for _, id := range p.ids() {
@@ -174,8 +181,16 @@ func (p *play) list() {
 	p.send(r)
 }
 
+// rounded returns the scheduler's date of one of the story's times.
+func (p *play) rounded(at int64) int64 {
+	if p.wholeSeconds {
+		return p.dateOf(at) / 1000 * 1000
+	}
+	return p.dateOf(at)
+}
+
 func (p *play) date() {
-	dates := &state.Dates{Period: state.Interval{From: p.dateOf(0), Until: p.today()}, Shares: map[int][]state.Share{}}
+	dates := &state.Dates{Period: state.Interval{From: p.rounded(0), Until: p.rounded(p.now)}, Shares: map[int][]state.Share{}}
 	if p.datesOnce {
 		read, _ := strconv.ParseInt(p.state.Runs.Bookmark, 10, 64) // there may be none
 		dates.Period.From, dates.Bookmark = max(dates.Period.From, read), fmt.Sprint(dates.Period.Until)
@@ -183,9 +198,9 @@ func (p *play) date() {
 	r := state.Request{Kind: state.DateRuns, Notes: state.ListNotes{Dates: dates}}
 	for _, id := range p.ids() {
 		for _, st := range p.stintsOf(id) {
-			run := state.DatedRun{Started: p.dateOf(st.from)}
+			run := state.DatedRun{Started: p.rounded(st.from)}
 			if st.until <= p.now {
-				run.Ended = p.dateOf(st.until)
+				run.Ended = p.rounded(st.until)
 			}
 			if st.from <= p.now && p.dateOf(st.until) >= dates.Period.From {
 				dates.Shares[len(dates.Runs)] = st.shares()
@@ -262,6 +277,9 @@ func (p *play) backUp() {
 func (p *play) crash(r restore) {
 	path := filepath.Join(p.dir, joblog.FileName)
 	written := must(os.ReadFile(path))
+	if r == p.restores[0] && r.stopped && !slices.ContainsFunc(p.restores, func(r restore) bool { return r.filesLost }) {
+		p.kept, p.keptAt = p.bills(), p.now
+	}
 	must(0, p.keeper.Close())
 	if p.state = nil; r.filesLost {
 		must(0, os.Remove(path))

@@ -58,15 +58,14 @@ func (t *timeline) isHidden(later Interval) bool {
 	})
 }
 
-// endIfMoved takes a date since the recovery, at which the job had the nodes of t.line. If only a backup says that it still has others, that run is over.
-func (t *timeline) endIfMoved(dated DatedRun, date int64) {
+// outdatesBackup reports whether a job still ran at a date since the recovery, and only a backup says on which nodes it runs now.
+func (t *timeline) outdatesBackup(dated DatedRun, date int64) bool {
 	j := t.Cluster.Job(t.line.Name)
-	if j == nil || dated.Ended != 0 || t.line.Nodes == "" || date < t.Book.DateOf(t.Book.LastLost.Until) {
-		return
+	if !t.followsRecovery() || j == nil || dated.Ended != 0 || date < t.Book.DateOf(t.Book.LastLost.Until) {
+		return false
 	}
-	if run := t.Book.Find(j.Key); run != nil && t.Book.IsUnconfirmed(run) && len(run.Placement().Nodes.Without(t.numbersOf(t.line.Nodes))) > 0 {
-		t.cut(between(date, stillRuns))
-	}
+	run := t.Book.Find(j.Key)
+	return run != nil && t.Book.IsUnconfirmed(run)
 }
 
 // noteDated lets the job's runs overrule the records that files have kept of them.
@@ -76,6 +75,9 @@ func (t *timeline) noteDated(period Interval) {
 }
 
 func carriedFrom(book *billing.Book, r *billing.Run) int64 {
+	if lost := book.LastLost.Until; lost != 0 && r.Tag != 0 && r.Revival == nil && (r.Resized > lost || book.IsAddedToLostTime(r)) { // dates may have begun it for the backup's job, and so on that one's nodes
+		return 1
+	}
 	if r.Began == 0 && (r.Revival == nil || r.CopiedAt != 0) {
 		return 0
 	}

@@ -114,7 +114,8 @@ func (d *Dater) resizesIn(lines []Line, dates *Dates) []bool {
 // allocation is the nodes that a job had before or after a resize.
 type allocation struct {
 	Interval
-	nodes string
+	nodes  string
+	goesOn bool // they are the job's until a list or a notice names others
 }
 
 // saveAllocations comes after the timeline's other corrections.
@@ -129,6 +130,9 @@ func (t *timeline) saveAllocations() {
 	t.correct(func() {
 		runs := t.Book.RunsOf(t.line.Name)
 		for i, a := range t.allocations {
+			if a.goesOn {
+				a.Until = billing.Forever
+			}
 			t.Book.Resize(runs, a.From, a.Until, named[i]().numbers, named[i]().hostlist)
 		}
 	})

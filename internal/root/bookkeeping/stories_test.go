@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -15,6 +16,7 @@ import (
 var (
 	firstStory = flag.Uint64("stories.first", 1, "the first seed of TestStories")
 	stories    = flag.Uint64("stories.count", 20, "how many it plays")
+	strict     = flag.Bool("stories.strict", false, "also fail a story in which a right bill gets a gap; some do (journal/bill-stories.md)")
 	shrink     = flag.Bool("stories.shrink", false, "take from a story that fails all that it can do without")
 )
 
@@ -22,15 +24,27 @@ var (
 func TestStories(t *testing.T) {
 	t.Parallel()
 	for seed := *firstStory; seed < *firstStory+*stories; seed++ {
-		checkStory(t, drawStory(seed))
+		s := drawStory(seed)
+		s.strict = *strict
+		checkStory(t, s)
 	}
 }
 
 // Each of these once had a wrong bill, of another kind.
 func TestStoriesThatOnceFailed(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []uint64{53, 58, 63, 68, 80, 90, 104, 118, 137, 150, 162, 174, 182, 225, 239, 250, 272, 298, 304, 308, 329, 331, 354, 359, 384, 389, 538, 548, 662, 747, 788, 833, 973, 2254, 2320, 2325, 5209, 5269, 5807} {
+	for _, seed := range []uint64{53, 58, 63, 68, 80, 90, 104, 118, 137, 150, 162, 174, 182, 225, 239, 250, 272, 298, 304, 308, 329, 331, 354, 359, 384, 389, 538, 548, 662, 747, 788, 833, 973, 2254, 2320, 2325, 5209, 5269, 5807, 395, 498, 1234, 1821, 3575} {
 		checkStory(t, drawStory(seed))
+	}
+}
+
+// In each of these, dates once turned some of a right record into a gap.
+func TestARightBillOutlastsARestore(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{245, 617, 1120, 1240, 1495, 1935, 2737, 3322} {
+		s := drawStory(seed)
+		s.strict = true
+		checkStory(t, s)
 	}
 }
 
@@ -62,7 +76,8 @@ func checkStory(t *testing.T, s story) {
 
 // faults plays the story, and returns what is wrong with its bills.
 func (s *story) faults(trace func(*play, state.Command)) (faults []string) {
-	records := (&play{story: *s, trace: trace}).run()
+	p := &play{story: *s, trace: trace}
+	records := p.run()
 	for _, id := range s.ids() {
 		fail := func(format string, args ...any) { faults = append(faults, fmt.Sprintf(format, args...)) }
 		var last int64
@@ -93,13 +108,37 @@ func (s *story) faults(trace func(*play, state.Command)) (faults []string) {
 			}
 		}
 	}
+	for _, id := range s.ids() {
+		if lost := p.lostEnergy(id, records[id]); s.strict && lost > 0 {
+			faults = append(faults, fmt.Sprintf("worse: %s had a right bill before a restore, and has lost %.0f J", id, lost))
+		}
+	}
 	return faults
+}
+
+// lostEnergy returns the joules that a job's records now lack, if it was over before a restore, and the files had its right bill.
+func (p *play) lostEnergy(id string, records []billing.Record) float64 {
+	sum := func(records []billing.Record) (sum billing.Sums) {
+		for _, r := range records {
+			sum.Add(r.Sums, 1)
+		}
+		return sum
+	}
+	before, now := sum(p.kept[id]), sum(records)
+	owed, had := p.owedBy(id, billing.Period{Until: storyEnd})
+	wasRight := before.Gap == 0 && before.Had == had && math.Abs(float64(before.Joules)-owed) < owed/200 && p.lastOf(id).until < p.keptAt
+	if lost := owed - float64(now.Joules); wasRight && lost > owed/100+float64(p.unsureOf(id)*mostDraw/1000) {
+		return lost
+	}
+	return 0
 }
 
 // unsureOf returns the node-milliseconds by which a job's bill may be off.
 func (s *story) unsureOf(id string) (millis int64) {
 	for _, st := range s.stintsOf(id) {
-		millis += 10 * int64(len(st.nodes))
+		if millis += 10 * int64(len(st.nodes)); s.wholeSeconds {
+			millis += 2000 * int64(len(st.nodes)) // as the manual allows
+		}
 	}
 	return millis
 }

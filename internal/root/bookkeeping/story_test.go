@@ -18,11 +18,13 @@ type story struct {
 	restores []restore
 
 	monthsEnd int64 // or 0
+	strict    bool  // no gap excuses a bill that was right before a restore
 
-	datedLists  bool // its lists have the ends and starts that notices missed
-	bareNotices bool // its notices have no shares
-	datesOnce   bool // it dates only the time since the roots' bookmark
-	datesLate   bool // it dates nothing until its jobs are over
+	datedLists   bool // its lists have the ends and starts that notices missed
+	bareNotices  bool // its notices have no shares
+	datesOnce    bool // it dates only the time since the roots' bookmark
+	wholeSeconds bool // its dates are cut to those, as Slurm's are
+	datesLate    bool // it dates nothing until its jobs are over
 }
 
 // stint is a time in which a job had the same nodes and the same share.
@@ -52,12 +54,15 @@ const (
 	leastStint, listsGap = 2000, 10_000
 )
 
+// Earlier seeds have exact dates, so those that have found bugs still play the same.
+const firstOfWholeSeconds = 200_000
+
 func drawStory(seed uint64) story {
 	rng := rand.New(rand.NewPCG(seed, 0))
 	span := func(from, until int64) int64 { return from + rng.Int64N(until-from) }
 	oneIn := func(n int) bool { return rng.IntN(n) == 0 }
 	s := story{seed: seed, backup: span(2000, storyDay/2), datedLists: oneIn(2), bareNotices: oneIn(4), datesOnce: oneIn(2), datesLate: oneIn(4)}
-	if oneIn(2) {
+	if s.wholeSeconds = seed >= firstOfWholeSeconds && seed%2 == 0; oneIn(2) {
 		s.monthsEnd = span(1000, storyDay)
 	}
 	at := s.backup
@@ -174,7 +179,8 @@ func (s *story) simpler(yield func(story) bool) {
 			func(s *story) { s.stints[i].startLost = false }, func(s *story) { s.stints[i].endLost = false })
 	}
 	edits = append(edits, func(s *story) { s.monthsEnd = 0 }, func(s *story) { s.datedLists = false },
-		func(s *story) { s.bareNotices = false }, func(s *story) { s.datesOnce = false }, func(s *story) { s.datesLate = false })
+		func(s *story) { s.bareNotices = false }, func(s *story) { s.datesOnce = false }, func(s *story) { s.datesLate = false },
+		func(s *story) { s.wholeSeconds = false })
 	for i := range s.lists {
 		if s.lists[i] < storyDay {
 			edits = append(edits, func(s *story) { s.lists = slices.Delete(s.lists, i, i+1) })
@@ -191,8 +197,8 @@ func (s *story) simpler(yield func(story) bool) {
 }
 
 func (s *story) String() string {
-	text := fmt.Sprintf("backup %d, month's end %d, datedLists %v, bareNotices %v, datesOnce %v, datesLate %v, lists %v",
-		s.backup, s.monthsEnd, s.datedLists, s.bareNotices, s.datesOnce, s.datesLate, s.lists)
+	text := fmt.Sprintf("backup %d, month's end %d, datedLists %v, bareNotices %v, datesOnce %v, datesLate %v, wholeSeconds %v, lists %v",
+		s.backup, s.monthsEnd, s.datedLists, s.bareNotices, s.datesOnce, s.datesLate, s.wholeSeconds, s.lists)
 	for _, r := range s.restores {
 		text += fmt.Sprintf("\n%+v", r)
 	}

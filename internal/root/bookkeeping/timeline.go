@@ -65,6 +65,7 @@ type stretch struct {
 	kept              bool     // it has a sum from a file, which no other run can take over
 	lateStart         bool     // as in billing.Label
 	lateEnd           bool     // a file's record of it has a gap, as when a list has ended it with no date
+	recorded          int64    // as in KnownRun
 	carriedFrom       int64    // as in KnownRun
 	final, unfinished bool     // as in billing.Run
 	line              *Line    // is set if fill has added it
@@ -75,7 +76,7 @@ func (d *Dater) timelineOf(line Line) *timeline {
 	t, j := &timeline{Dater: d, line: line, known: RunsOf(d.Book, line.Name)}, d.Cluster.Job(line.Name)
 	for _, known := range t.known {
 		run := stretch{key: known.Started, undated: between(known.UndatedFrom, known.UndatedUntil), resumed: known.Resumed, guessed: known.EndGuessed, final: known.Final, late: known.Late, kept: known.Kept, unfinished: known.Unfinished, carriedFrom: known.CarriedFrom}
-		run.lateStart, run.lateEnd = known.LateStart, known.LateEnd
+		run.lateStart, run.lateEnd, run.recorded = known.LateStart, known.LateEnd, known.Recorded
 		run.Interval = between(known.Started+known.Stepped, cmp.Or(known.Ended, stillRuns))
 		t.booked = append(t.booked, run)
 		if run.isOpen() && (j == nil || j.Started != run.key) {
@@ -133,6 +134,8 @@ func (t *timeline) asStart(date int64) int64 {
 func (t *timeline) asEnd(date int64) int64 {
 	return t.nearest(date, func(run stretch) int64 {
 		switch {
+		case run.recorded != 0 && !run.unfinished && max(run.recorded-date, date-run.recorded) <= dateSlack:
+			return run.recorded
 		case run.unfinished && run.Until < date, t.Format7 && (run.undated.Until == run.Until || run.lateEnd) && date < run.Until: // no notice has dated either
 			return 0
 		case slices.ContainsFunc(t.booked, func(next stretch) bool { return next.lateStart && next.From == run.Until }): // a list has ended it, for that

@@ -47,3 +47,15 @@ func TestAListGivesARestoredRunNoneOfTheTimeOfItsRerun(t *testing.T) {
 	d.do(70, Request{Kind: ReconcileJobs, Jobs: []ListedJob{{Name: "7", Nodes: "n009", Owner: ana}}, Notes: notes})
 	d.want("10-15 20-30 40-70 70-")
 }
+
+func TestDatesBeforeTheFirstListLeaveAShrunkJobRunning(t *testing.T) {
+	d := newDated(t)
+	d.start(10)
+	d.restoreAt(60)
+	d.readFiles()
+	runs := []DatedRun{{Started: atSecond(10), Ended: atSecond(30)}, {Started: atSecond(30)}}
+	jobs := []ListedJob{seven, {Name: "7", Nodes: "n001", Owner: ana}}
+	d.do(70, Request{Kind: DateRuns, Jobs: jobs, Notes: ListNotes{Dates: &Dates{Period: between(atSecond(5), atSecond(70)), Runs: runs}}})
+	d.want("10-")
+	d.wantStays("10 [1 5], 30 [1 2]")
+}
