@@ -24,8 +24,8 @@ These are simulated draws of the script's machine after 40 s, in kW. It wants 16
 
 While a fall waited to be judged, the ramp followed the node's want down, and then lost those watts again. `TestTimeUnderARampOrAtTheFloorCountsAsThrottled` caught that, and the want now stays up until then.
 
-**Why it was undone.** An independent test, by a model, found two bugs in it. Falls that had waited came off the ramp a second time, and a steady job paid (`old-falls-leave-the-ramp-twice`). Noting them from no higher than the setting mended that.
-The other broke the ramp (`nodes-that-dip-in-turn-jump-a-ramp`). If a job's nodes dip in turn, nobody is held, so the settings stay above its draw, and the next job rises to them at once.
+**Why it was undone.** An independent test, by a model, found three bugs in it. Falls that had waited came off the ramp a second time, and a steady job paid (`old-falls-leave-the-ramp-twice`). Noting them from no higher than the setting mended that.
+Another let a pause of long ago set the trough of a node that had since risen (`an-old-trough-holds-a-risen-node`). The worst broke the ramp (`nodes-that-dip-in-turn-jump-a-ramp`). If a job's nodes dip in turn, nobody is held, so the settings stay above its draw, and the next job rises to them at once.
 
 | kW ahead of a ramp of 60 kW a minute, 256 nodes, real processes | `inband`, swings out of step | `bmc`, 20% of noise |
 |---|---|---|
