@@ -39,6 +39,8 @@ None of these has a script. They come from the authors of the fixes, and from in
 | Suspicion | Evidence |
 |---|---|
 | With 3,906 enclaves, most of them dark, a manager's death dropped 304 live nodes on 4 cores, and none on 8 | Once each |
+| On `redfish`, the 8 s that a deep fall waits leave `reuse` little time. A job that falls deeply and later rises a little is owed up to 22% of the cap, and 16% without that rule | Simulated: 2 of 4 seeds broke `reuse`, and none of 3 real runs |
+| On `bmc` and `gpu`, a parallel job that follows two higher ones of 44 s loses 1.2 to 1.5 points more work since slow nodes recall such jobs | One simulated seed |
 | In one run of five, a rack's load took 50 s to ease after its feed was back | Seen in tests |
 | With syncs of 0.7 s, restarting both managers at once can cost leases. Raising the floors of `bmc` nodes under a ramp costs 10 to 30 kW | Seen, on 0.6.0 too |
 | Racks' meters with `sample: 5s` counted 6.4 kW after a leader's death, where 0.6.0 counted 3.5 | One run |
