@@ -5,6 +5,8 @@ import (
 	"iter"
 	"maps"
 	"slices"
+
+	"wattlease/internal/root/billing"
 )
 
 // Slurm runs no hook when it suspends or resumes a job, and notices can be lost. A list then shows that something
@@ -20,6 +22,24 @@ type LastList struct {
 	Departed []string `cbor:",omitzero" format:"5"` // as in List
 
 	Dated map[string]int64 `cbor:",omitzero" format:"5"` // up to when accounting has dated jobs since, if well past At; it is replaced whole
+
+	// Unapplied is the backup's last list, if this one came before the roots' files were read. No time could be added then, so the next list's totals go on from that.
+	Unapplied *Totals `cbor:",omitzero" format:"7"`
+}
+
+// Totals is what a list said of the jobs that had ever been suspended.
+type Totals struct {
+	At  int64
+	Ran map[string]int64 `cbor:",omitempty"`
+}
+
+// Unapplied returns LastList.Unapplied for a list. It asks for the book only after a recovery.
+func (l *List) Unapplied(book func() *billing.Book) *Totals {
+	kept := cmp.Or(l.Last.Unapplied, l.Kept.Unapplied)
+	if kept == nil && l.Last.At != 0 || !book().AwaitsFiles || !book().Inheriting() {
+		return nil
+	}
+	return cmp.Or(kept, &Totals{l.Kept.At, l.Kept.Ran})
 }
 
 // mostDated bounds LastList.Dated.
@@ -48,7 +68,8 @@ type List struct {
 	Newer        map[string]bool    // those that a notice has started since it was made
 	WasSuspended map[string]Waiting // at the last list, and not resumed by a notice since
 	Suspended    []Line
-	Departed     []string // the sorted ids of jobs that have gone on in another hall
+	Shares       map[string][]Share // of those
+	Departed     []string           // the sorted ids of jobs that have gone on in another hall
 
 	Ended, Ran, Began, Switched map[string]int64
 	EndedHeld                   []string
@@ -58,6 +79,7 @@ type List struct {
 // Waiting is a job that was suspended.
 type Waiting struct {
 	Line   Line
+	Shares []Share
 	Ran    int64 // its total at the last list
 	ByHand bool
 	Ended  int64 // the date of an end notice since then
@@ -123,9 +145,15 @@ func (d *listDater) hasDeparted(id string) bool {
 func (d *listDater) dateJob(id string) {
 	until := d.At
 	t := d.timelineOf(cmp.Or(d.suspended[id], d.WasSuspended[id].Line, Line{Name: id}))
+	if t.shares = d.Shares[id]; len(t.shares) == 0 {
+		t.shares = d.WasSuspended[id].Shares
+	}
 	began, end := d.Began[id], d.Ended[id]
 	if began != 0 {
 		began = t.asStart(began)
+	}
+	if d.followsRecovery() && d.Ran[id] != 0 && (d.Last.At == 0 || d.Last.Unapplied != nil) && (end == 0 || end > began) {
+		t.followFiles(d.Switched[id])
 	}
 	if end != 0 {
 		until = d.applyEnd(t, end, began)
@@ -200,6 +228,9 @@ func (d *listDater) applyEnd(t *timeline, end, began int64) (until int64) {
 	if run := d.Over[t.line.Name]; run != nil && run.RanBefore == 0 {
 		end = max(end, t.startOf(run))
 	}
+	if d.followsRecovery() {
+		t.endBackupsRun(end)
+	}
 	if d.Ran[t.line.Name] == 0 && !d.endedHeld[t.line.Name] { // or it may have been suspended before its end
 		t.replaceGuess(began, end)
 	}
@@ -241,6 +272,9 @@ func (d *listDater) applyTotal(t *timeline, began, until int64) {
 	if d.Kept.At != 0 && max(began, d.knownSince()) <= d.Kept.At {
 		last, period.From = d.Kept, d.Kept.At
 	}
+	if kept := d.Last.Unapplied; kept != nil && !d.Book.AwaitsFiles && d.knownSince() <= max(began, kept.At) {
+		last, period.From = LastList{At: kept.At, Ran: kept.Ran}, kept.At
+	}
 	switch before, listed := last.Ran[id]; {
 	case began > last.At && (last.At != 0 || began >= d.knownSince()):
 		period.From = began
@@ -251,7 +285,7 @@ func (d *listDater) applyTotal(t *timeline, began, until int64) {
 	default:
 		return
 	}
-	if dated := between(period.From, min(last.Dated[id], until)); dated.length() > 0 && t.timeWithin(dated) <= ran+dateSlack {
+	if dated := between(period.From, min(max(last.Dated[id], t.filedUntil), until)); dated.length() > 0 && t.timeWithin(dated) <= ran+dateSlack {
 		period.From, ran = dated.Until, ran-t.timeWithin(dated)
 	}
 	_, isSuspended := d.suspended[id]

@@ -39,7 +39,43 @@ func (t *timeline) giveWayToFiles(requeued int64) {
 		return
 	}
 	t.untangle(between(requeued, t.At))
-	t.runs = slices.DeleteFunc(t.runs, func(run stretch) bool { return run.key != 0 && !t.isBooked(run) && !run.isOpen() })
+	t.runs = slices.DeleteFunc(t.runs, func(run stretch) bool { return t.isLeftOver(run) && !run.isOpen() })
+}
+
+// isLeftOver reports whether a run has been cut from a booked one.
+func (t *timeline) isLeftOver(run stretch) bool { return run.key != 0 && !t.isBooked(run) }
+
+// endBackupsRun takes the date at which a list says that a job ended, or was requeued. What the backup's run has after that must not lengthen the later runs that files have brought.
+func (t *timeline) endBackupsRun(date int64) {
+	for i, run := range t.runs {
+		isLater := func(other KnownRun) bool { return other.Copied && other.Started+other.Stepped >= date }
+		if run.carriedFrom != 0 && run.From < date && date < run.Until && slices.ContainsFunc(t.known, isLater) {
+			t.runs[i].Until, t.runs[i].undated = date, run.undated.within(between(run.From, date))
+		}
+	}
+}
+
+// followFiles comes before a list's total for a job that was last suspended or resumed at a date. The records that files have kept
+// know more of the earlier suspensions, so the backup's run has none of the time between them, and the total is only for the rest.
+func (t *timeline) followFiles(switched int64) {
+	for _, r := range t.Book.RunsOf(t.line.Name) {
+		ended := t.Book.DateOf(r.Filed.Until)
+		if !r.Outdated.Recorded || r.Filed.Length() <= 1 || t.isCut(ended) {
+			continue
+		}
+		t.filedUntil = max(t.filedUntil, ended)
+		if i := slices.IndexFunc(t.runs, func(run stretch) bool { return run.key == r.Started }); i >= 0 && r.CopiedAt == 0 && t.runs[i].From < ended && ended < t.runs[i].Until {
+			rest := t.runs[i]
+			t.runs[i].Until, t.runs[i].guessed, t.runs[i].undated = ended, false, rest.undated.within(between(rest.From, ended))
+			rest.From, rest.resumed, rest.undated = ended, true, rest.undated.within(between(ended, rest.Until))
+			t.runs = slices.Insert(t.runs, i+1, rest)
+		}
+	}
+	t.untangle(between(0, t.At))
+	t.runs = slices.DeleteFunc(t.runs, func(run stretch) bool { return t.isLeftOver(run) && !run.isOpen() })
+	if last := len(t.runs) - 1; last >= 0 && t.isLeftOver(t.runs[last]) {
+		t.runs[last].From = max(t.runs[last].From, min(switched, t.At))
+	}
 }
 
 // dropEmptyGuesses comes after the dates for a period. A run that has no time, and that those have given none, has then had none.

@@ -29,9 +29,15 @@ func (t *timeline) addRun(run stretch) {
 	if len(stays) == 0 {
 		named = t.nodesIn(line.Nodes)
 	}
+	var stakes []billing.Stake
+	if len(stays) == 0 && t.Format7 {
+		stakes = StakesOf(t.shares, t.Cluster.NumbersOf)
+	}
 	t.correct(func() {
 		if len(stays) == 0 {
-			p = t.placementOf(line, named())
+			if p = t.placementOf(line, named()); len(stakes) > 0 {
+				p.Stakes = stakes
+			}
 		} else {
 			p.Nodes, p.Priority, stays = stays[0].Nodes, stays[0].Priority, stays[1:]
 		}

@@ -49,6 +49,8 @@ type timeline struct {
 
 	known       []KnownRun // those of booked
 	datedUntil  int64      // the end of the dates' period, if the job ran on then
+	filedUntil  int64      // the last end in the records that files have kept, if a list follows those
+	shares      []Share    // as a list has them for line
 	allocations []allocation
 	numbers     map[string]ranges.Set        // by hostlist
 	named       map[string]func() namedNodes // likewise
@@ -322,7 +324,7 @@ func (t *timeline) join(i int) {
 	if first.Until != second.From || t.isBooked(second) && !young || revives || twoUndated || t.Format6 && billing.IsMonthsEnd(second.From) {
 		return
 	}
-	if t.Format7 && t.hasMoved(*first, second) {
+	if t.Format7 && t.hasMoved(*first, second) || first.Until == t.filedUntil { // a list cannot lengthen a kept record
 		return
 	}
 	first.Until, first.final = second.Until, second.final

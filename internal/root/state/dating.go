@@ -93,7 +93,7 @@ func (s *State) datePart(part *Request, started []*Job) {
 func (s *State) listOf(r *Request, ended []*Job) *bookkeeping.List {
 	notes := &r.Notes
 	list := &bookkeeping.List{
-		Suspended: r.Jobs[len(r.Running()):], Over: make(map[string]*bookkeeping.Job, len(ended)),
+		Suspended: r.Jobs[len(r.Running()):], Shares: r.Shares, Over: make(map[string]*bookkeeping.Job, len(ended)),
 		Ended: notes.Ended, Ran: notes.Ran, Began: notes.Began, Switched: notes.Switched, EndedHeld: notes.EndedHeld, Requeued: notes.Requeued,
 	}
 	if s.Runs.LastList.Epoch == s.Epoch {
@@ -115,11 +115,15 @@ func (s *State) dateListedJobs(r *Request, ended []*Job, replaced []deferredJob,
 	list.Newer, list.Departed, list.WasSuspended = newer, s.departedJobs(r), map[string]bookkeeping.Waiting{}
 	for _, old := range replaced {
 		if (old.Held != 0 || old.Behind != "") && list.Last.At != 0 {
-			list.WasSuspended[old.Line.Name] = bookkeeping.Waiting{Line: old.Line, Ran: old.Ran, ByHand: old.Held > endedBehind, Ended: old.Ended}
+			list.WasSuspended[old.Line.Name] = bookkeeping.Waiting{Line: old.Line, Shares: old.Shares, Ran: old.Ran, ByHand: old.Held > endedBehind, Ended: old.Ended}
 		}
 	}
+	var unapplied *bookkeeping.Totals
+	if s.Format() >= Format7 {
+		unapplied = list.Unapplied(s.Book)
+	}
 	s.dateList(list)
-	s.Runs.LastList = bookkeeping.LastList{At: r.At, Epoch: s.Epoch, Ran: r.Notes.Ran, Departed: list.Departed}
+	s.Runs.LastList = bookkeeping.LastList{At: r.At, Epoch: s.Epoch, Ran: r.Notes.Ran, Departed: list.Departed, Unapplied: unapplied}
 }
 
 // dateList leaves a list's dates to the desk if they can change no job.

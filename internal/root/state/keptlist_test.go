@@ -59,3 +59,80 @@ func TestDatesBeforeTheFirstListLeaveAShrunkJobRunning(t *testing.T) {
 	d.want("10-")
 	d.wantStays("10 [1 5], 30 [1 2]")
 }
+
+// keptRun is one of job 7 on its usual nodes, as a file has it. With no number it is a copy.
+func keptRun(from, until float64, number uint64) billing.Inheritance {
+	r := billing.Record{Label: billing.Label{Key: billing.Key{ID: "7", Started: atSecond(from)}, Owner: ana}, Nodes: 4, Lasted: atSecond(until) - atSecond(from)}
+	if r.Measured, r.Sums.Had = 4*r.Lasted, 4*r.Lasted; number != 0 {
+		r.Ended, r.Number = atSecond(until), 1<<32+number
+	}
+	return billing.Inheritance{Record: r, Epoch: 1, On: ranges.Of(1, 2, 3, 4)}
+}
+
+func TestATotalAfterARestoreLeavesTheKeptRunsAlone(t *testing.T) {
+	for _, c := range []struct {
+		as                   string
+		ran, switched, ended float64
+		copied               bool
+		want                 string
+	}{
+		{"running", 46, 40, 0, true, "10-16 20-30 40-"},
+		{"running", 46, 40, 0, false, "10-16 20-30 40-"},
+		{"running", 31, 65, 0, false, "10-16 20-30 55-[55-65]"},
+		{"held", 36, 60, 0, true, "10-16 20-30 40-60"},
+		{"held", 26, 60, 0, false, "10-16 20-30 30-40[30-40]"},
+		{"", 36, 40, 60, true, "10-16 20-30 40-60"},
+		{"", 36, 40, 60, false, "10-16 20-30 40-60"},
+	} {
+		d := newDated(t)
+		d.start(10)
+		d.list(12, "running", 0, 0, 0)
+		d.restoreAt(60)
+		kept := []billing.Inheritance{keptRun(10, 16, 1), keptRun(20, 30, 2)}
+		if c.copied {
+			kept = append(kept, keptRun(40, 55, 0))
+		}
+		d.readFiles(kept...)
+		d.switched = c.switched
+		d.list(70, c.as, 10, c.ran, c.ended)
+		d.want(c.want)
+	}
+}
+
+func TestARequeueAfterARestoreLengthensNoKeptRerun(t *testing.T) {
+	d := newDated(t)
+	d.start(10)
+	d.list(12, "running", 0, 0, 0)
+	d.restoreAt(60)
+	d.readFiles(keptRun(10, 16, 1), keptRun(20, 30, 2))
+	d.list(70, "", 0, 0, 16)
+	d.want("10-16 20-30")
+}
+
+func TestATotalThatComesBeforeTheFilesIsMadeUpForByTheNext(t *testing.T) {
+	d := newDated(t)
+	d.start(10)
+	d.switched = 20
+	d.list(22, "held", 10, 10, 0)
+	d.restoreAt(60)
+	d.switched = 40
+	d.list(61, "running", 10, 31, 0)
+	d.readFiles()
+	d.switched = 40
+	d.list(70, "running", 10, 40, 0)
+	d.want("10-20 40-")
+}
+
+func TestARunThatAListAddsHasItsJobsShare(t *testing.T) {
+	d := newDated(t)
+	d.start(10)
+	held := Request{Kind: ReconcileJobs, Jobs: []ListedJob{seven}}
+	held.Notes = ListNotes{Held: 1, Ran: map[string]int64{"7": 10_000}, Switched: map[string]int64{"7": atSecond(20)}}
+	held.AddShares("7", []Share{{CPUs: 2000}})
+	d.do(22, held)
+	d.switched = 30
+	d.list(50, "", 10, 20, 40)
+	if d.want("10-20 30-40"); len(d.Book().RunsOf("7")[1].Stakes()) == 0 {
+		t.Error("the resumed run has no share")
+	}
+}
