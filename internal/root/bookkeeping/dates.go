@@ -75,11 +75,8 @@ func (d *Dater) DateRuns(lines []Line, dates *Dates, last *LastList) {
 	if d.dateUnsure(lines, dates, period); d.Book.LastLost.Until != 0 {
 		d.correct(d.Book.Review)
 	}
-	if !isFromSqueue(period) && !d.Book.AwaitsFiles { // accounting knows better than any total
-		last.Unapplied = nil
-	}
 	if d.Format5 {
-		last.noteDated(lines, period)
+		last.noteDated(lines, period, d.Book.AwaitsFiles)
 	}
 }
 

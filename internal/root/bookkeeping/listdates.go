@@ -46,7 +46,10 @@ func (l *List) Unapplied(book func() *billing.Book) *Totals {
 const mostDated = 50_000
 
 // noteDated keeps the next list from putting time in doubt that accounting has dated, and will not date again.
-func (l *LastList) noteDated(jobs []Line, period Interval) {
+func (l *LastList) noteDated(jobs []Line, period Interval, tooSoon bool) {
+	if !tooSoon && !isFromSqueue(period) {
+		l.Unapplied = nil
+	}
 	if l.At == 0 || period.Until <= l.At+dateSlack {
 		return
 	}
@@ -152,7 +155,7 @@ func (d *listDater) dateJob(id string) {
 	if began != 0 {
 		began = t.asStart(began)
 	}
-	if d.followsRecovery() && d.Ran[id] != 0 && (d.Last.At == 0 || d.Last.Unapplied != nil) && (end == 0 || end > began) {
+	if d.spansLostTime(id, began, end) {
 		t.followFiles(d.Switched[id])
 	}
 	if end != 0 {
@@ -177,6 +180,11 @@ func (d *listDater) dateJob(id string) {
 		t.undate(between(d.lastKnown(id), until))
 	}
 	t.save()
+}
+
+// spansLostTime reports whether a job has a total that reaches back past a recovery, and has not been requeued.
+func (d *listDater) spansLostTime(id string, began, end int64) bool {
+	return d.followsRecovery() && d.Ran[id] != 0 && (d.Last.At == 0 || d.Last.Unapplied != nil) && (end == 0 || end > began)
 }
 
 // applyStart is for a job that has run ever since it began. end is that of its run before, or 0.

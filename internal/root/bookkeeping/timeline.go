@@ -258,7 +258,7 @@ func (t *timeline) fill(p Interval, resumed bool) {
 	}
 	t.add(stretch{Interval: p, resumed: resumed})
 	for i, run := range t.runs {
-		if t.Format7 && p.From < run.Until && run.Until < p.Until { // the job went on as its next run
+		if t.Format7 && p.From < run.Until && run.Until < p.Until && run.guessed && t.runsAt(run.Until) { // the job went on as its next run, unless add has left that time out
 			t.runs[i].guessed = false
 		}
 	}

@@ -136,3 +136,13 @@ func TestARunThatAListAddsHasItsJobsShare(t *testing.T) {
 		t.Error("the resumed run has no share")
 	}
 }
+
+func TestACopysEndStaysAGuessIfAListCannotAddTheTimeAfterIt(t *testing.T) {
+	d := newDated(t)
+	d.restoreAt(60)
+	d.Apply(d.Revision-d.Base+1, Command{Bills: &billing.Entry{Inherited: []billing.Inheritance{keptRun(20, 30, 0)}, Unrecorded: atSecond(50)}})
+	d.list(70, "running", 20, 0, 0)
+	if d.want("20-30 50-"); !d.RunsOf("7")[0].EndGuessed {
+		t.Error("the time between the two runs is no gap")
+	}
+}
