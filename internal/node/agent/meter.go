@@ -175,7 +175,7 @@ func (m *meter) mayClear() bool {
 // test takes the last reading into the device's test. reach is for how long a setting can show in a reading.
 func (m *meter) test(at clock.Time, reach time.Duration) {
 	c, parts := &m.conduct, m.parts
-	rating := proof.Rating{Sensor: m.sheet.Sensor, Span: m.sheet.Span(), Reach: lease.Landing(m.sheet.Timing) + reach + 2*m.sheet.Sample}
+	rating := proof.Rating{Sensor: m.sheet.Sensor, Span: m.sheet.Span(), Window: m.sheet.Window, Reach: lease.Landing(m.sheet.Timing) + reach + 2*m.sheet.Sample}
 	switch {
 	case c.obedient == clock.Never: // it is above its setting
 		c.trial.rose, c.trial.fell, c.trial.whole, parts = 0, 0, proof.Proof{}, device.Parts{}

@@ -28,7 +28,7 @@ func (g *Guard) followTrials(now clock.Time) {
 		case !s.works(now) || g.config.Watch: // a watched part's readings only pretend to follow
 			p.proof.Interrupt()
 		default:
-			rating := proof.Rating{Sensor: p.Sensor, Span: p.Span(), Reach: g.lead + g.reach() + g.sheet.Sample}
+			rating := proof.Rating{Sensor: p.Sensor, Span: p.Span(), Window: p.Window, Reach: g.lead + g.reach() + g.sheet.Sample}
 			p.proof.Observe(rating, proof.Sample{At: now, Draw: s.Draw, Throttled: p.Flag && s.Throttled, Limit: p.target, Setting: g.budget})
 			p.untested = p.untested && !p.proof.Complete()
 		}

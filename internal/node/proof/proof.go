@@ -40,8 +40,9 @@ type Sample struct {
 // Rating says how to read a part's samples.
 type Rating struct {
 	datasheet.Sensor
-	Span  power.Watts   // of its limits
-	Reach time.Duration // the longest from the last sample under one limit to the first that shows all of the next
+	Span   power.Watts   // of its limits
+	Window time.Duration // of its sensor
+	Reach  time.Duration // the longest from the last sample under one limit to the first that shows all of the next
 }
 
 // Exceeds reports whether a reading is more than slightly above a limit.
@@ -60,20 +61,32 @@ func (r Rating) isStep(from, to Sample) bool {
 }
 
 // noise returns how far the sensor's error can take a stretch's mean. Two of these add up to five standard deviations of a difference.
-func (r Rating) noise(s stretch) float64 { return r.scatter(s) * min(1, 2/math.Sqrt(s.count)) }
-
-// scatter returns how far one of a stretch's readings can be off. Many sensors are far steadier than their data sheets must assume.
-func (r Rating) scatter(s stretch) float64 {
-	if s.count < fewestSamples {
-		return r.Error * s.mean()
+func (r Rating) noise(s stretch) float64 {
+	stated := r.Error * s.mean() * thinned(s.fresh)
+	if scatter, shown := r.scatter(s); shown {
+		return min(stated, scatter*thinned(min(s.fresh, r.windows(s))))
 	}
-	return min(r.Error*s.mean(), float64(s.highest-s.lowest+1)*3/4)
+	return stated
+}
+
+// thinned returns the share of a reading's error that is left in the mean of so many whose errors are independent.
+func thinned(count float64) float64 { return min(1, 2/math.Sqrt(count)) }
+
+// windows returns how many of the sensor's windows a stretch has. Readings whose windows overlap lie close together, whatever their error.
+func (r Rating) windows(s stretch) float64 {
+	return min(s.count, 1+float64(s.At.Sub(s.began))/float64(max(r.Window, 1)))
+}
+
+// scatter returns how far one of a stretch's readings can be off, if they show that. Many sensors are far steadier than their data sheets must assume.
+func (r Rating) scatter(s stretch) (watts float64, shown bool) {
+	return min(r.Error*s.mean(), float64(s.highest-s.lowest+1)*3/4), r.windows(s) >= fewestSamples
 }
 
 // needsMore reports whether a stretch is too short for a step of that size to stand out from the noise, and can become long enough.
 func (r Rating) needsMore(s stretch, size power.Watts) bool {
 	allowed := float64(size) * 3 / 8
-	return r.noise(s) > allowed && (s.count < fewestSamples || r.scatter(s)*2/math.Sqrt(mostSamples) <= allowed)
+	scatter, shown := r.scatter(s)
+	return r.noise(s) > allowed && (!shown || scatter*thinned(mostSamples) <= allowed)
 }
 
 // follows reports whether the draw has gone at least half of a step's way, further than noise can take it, and in proportion to the limit.
@@ -93,11 +106,16 @@ type stretch struct {
 	Sample          // the last
 	began           clock.Time
 	sum, count      float64
+	fresh           float64    // how many of those were no repeat of a value that the sensor held
+	renewed         clock.Time // when the last such came
 	lowest, highest power.Watts
 	short           bool // the draw has dwelt there, but the sensor's noise calls for more samples
 }
 
-func (s *stretch) add(next Sample) {
+func (s *stretch) add(r Rating, next Sample) {
+	if s.count == 0 || next.Draw != s.Draw || next.At.Sub(s.renewed) > r.Reach {
+		s.fresh, s.renewed = s.fresh+1, next.At
+	}
 	s.lowest, s.highest = min(cmp.Or(s.lowest, next.Draw), next.Draw), max(s.highest, next.Draw)
 	s.Sample, s.began, s.sum, s.count = next, cmp.Or(s.began, next.At), s.sum+float64(next.Draw), s.count+1
 }
@@ -138,7 +156,7 @@ func (p *Proof) Observe(r Rating, s Sample) {
 	if p.holds {
 		p.held.At = s.At
 	}
-	if p.next.add(s); s.At.Sub(p.next.began) >= Dwell {
+	if p.next.add(r, s); s.At.Sub(p.next.began) >= Dwell {
 		p.weigh(r, s, stepped)
 	}
 }
@@ -150,7 +168,7 @@ func (p *Proof) weigh(r Rating, s Sample, stepped bool) {
 	if r.needsMore(whole, p.stepSize(r, s)) {
 		if mayYetFollow && (whole.mean()-p.held.mean())/float64(step) < 0.75 { // they may still show the old limit
 			p.next = stretch{}
-			p.next.add(s)
+			p.next.add(r, s)
 		}
 		p.next.short = true
 		return

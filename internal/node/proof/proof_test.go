@@ -69,15 +69,18 @@ func TestASoundPartPassesThoughItsLoadDipsOrItsStepIsSmall(t *testing.T) {
 
 // stepFor steps a limit between 1200 W and a higher one as an agent does, until the proof is complete or so many steps are over.
 func stepFor(steps int, r Rating, high power.Watts, draw func(limit power.Watts) float64) (complete bool) {
+	noise := rand.New(rand.NewPCG(1, 2))
+	return readSteps(steps, r, high, 1200, func(limit power.Watts) float64 { return draw(limit) * (1 + r.Error*(2*noise.Float64()-1)) })
+}
+
+func readSteps(steps int, r Rating, high, low power.Watts, read func(limit power.Watts) float64) (complete bool) {
 	var p Proof
 	var at clock.Time
-	noise := rand.New(rand.NewPCG(1, 2))
 	for step := 0; step < steps && !p.Complete(); step++ {
-		limit := []power.Watts{high, 1200}[step%2]
+		limit := []power.Watts{high, low}[step%2]
 		for began, parts := at, (device.Parts{}); parts.Held == 0 && (parts.Averaging != 0 || at.Sub(began) <= r.Reach+Dwell); {
 			at, parts = at.Add(250*time.Millisecond), device.Parts{}
-			reading := draw(limit) * (1 + r.Error*(2*noise.Float64()-1))
-			p.Observe(r, Sample{At: at, Draw: power.Watts(reading), Limit: limit, Setting: limit})
+			p.Observe(r, Sample{At: at, Draw: power.Watts(read(limit)), Limit: limit, Setting: limit})
 			p.Tell(&parts, 0)
 		}
 	}
@@ -126,5 +129,26 @@ func TestASteadySensorIsNotAveragedForAllOfItsStatedError(t *testing.T) {
 	}
 	if !p.Complete() {
 		t.Errorf("%+v", p)
+	}
+}
+
+func TestAnErrorThatASensorHoldsPassesForNoStep(t *testing.T) {
+	rating := Rating{Sensor: datasheet.Sensor{Error: 0.05}, Span: 60, Window: time.Second, Reach: 2200 * time.Millisecond}
+	for _, fault := range []float64{0.005, 0.01, 0.05} {
+		for _, polls := range []int{2, 4, 8} {
+			noise, polled, shown := rand.New(rand.NewPCG(3, 4)), 0, 0.0
+			held := func(draw float64) float64 {
+				if polled++; polled%polls == 1 {
+					shown = draw * (1 + fault*(2*noise.Float64()-1))
+				}
+				return shown
+			}
+			if readSteps(500, rating, 507, 500, func(power.Watts) float64 { return held(504) }) {
+				t.Errorf("a stuck part has passed with an error of %v for %d polls", fault, polls)
+			}
+			if !readSteps(9, rating, 507, 500, func(limit power.Watts) float64 { return held(float64(limit)) }) {
+				t.Errorf("a sound part has not passed with an error of %v for %d polls", fault, polls)
+			}
+		}
 	}
 }

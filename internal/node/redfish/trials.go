@@ -44,7 +44,7 @@ func (all trials) follow(r *device.Reading, s *shape, v view, sheet datasheet.Sh
 		case proof.Exceeds(sheet.Sensor, v[i].Draw, highest):
 			t.proof, t.untested = proof.Proof{}, true
 		default:
-			rating := proof.Rating{Sensor: sheet.Sensor, Span: l.Range.Span(), Reach: lease.Landing(sheet.Timing) + reach}
+			rating := proof.Rating{Sensor: sheet.Sensor, Span: l.Range.Span(), Window: sheet.Window, Reach: lease.Landing(sheet.Timing) + reach}
 			t.proof.Observe(rating, proof.Sample{At: r.At, Draw: v[i].Draw, Limit: limit, Setting: limit})
 			t.untested = t.untested && !t.proof.Complete()
 		}

@@ -148,6 +148,7 @@
 - [A restarted agent quarantined a sound device that settles slowly](restart-quarantines-a-slow-settler.md)
 - [A BMC node that was just under its test's setting stayed there](small-raise-strands-a-test.md)
 - [A sensor's noise, or a load that swept twice, passed a stuck device](noise-passes-a-stuck-device.md)
+- [A held error, or a slow drift, passed a stuck device](held-noise-passes-a-stuck-device.md)
 - [A busy part that missed one step was taken for idle](busy-part-is-taken-for-idle.md)
 - [A quarantine's reserve was confirmed by an offer that was never sent](reserve-confirmed-by-an-unsent-offer.md)
 - [A BMC that was slow to refuse got a wrong password again and again (open)](slow-refusals-lock-an-account.md)
