@@ -35,7 +35,8 @@ Its readings also count as 1.5 s older. A rack's load was 4.09 kW in a test that
 | | **Under that, less what the sensors blur** | Windows below zero catch what a quick swing hides |
 | When is it mended? | Once it is above its nodes | The cut to the fallback brings that about, so the feed would pass the cap in every cycle |
 | | Once it has gained 2% on the wrong meter | Rising loads pardoned it, and a small repair never showed |
-| | **Once it has gained more than the other loads can have risen** | A smaller repair looks like such a rise, and takes a restart |
+| | Once it has gained more than the other loads can have risen | It trusted the broken meter for those loads, and counted time in readings |
+| | **Once it has grown by a larger factor than the feed can have** | [The bound](bugs/meters/wrong-pardons.md). A smaller repair needs an operator |
 | How is a reading from a half-failed sample kept out? | No load falls for 1.5 samples and 1 s | Loads settled up to 1.3 kW higher after a fault |
 | | **The newest reading lowers no bound by more than its noise** | The next takes it back |
 | Who adds the overhead? | The roots alone | Not built. A new reader would be refused by roots of 0.6.0, and every sum of loads would need a limit |

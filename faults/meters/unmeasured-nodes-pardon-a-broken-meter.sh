@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # The building's meter reads 86% of the truth for good, and is caught under its nodes. The roots are then restored from a backup that has the catch. HOW=manager kills the manager for 20 s instead.
-# Right (meters.md): it stays in doubt "until its readings gain more than other_rise explains", and the feed stays under the cap. CONTROL=1 leaves out the restore.
+# Right (meters.md): it stays in doubt "until its readings grow by more than the whole feed can have", and the feed stays under the cap. CONTROL=1 leaves out the restore.
 # Wrong: nodes that are not measured count as drawing nothing, so the meter seems to have gained on them. It is believed again, and the feed has 207kW of 200kW for 5 s.
 # shellcheck source=/dev/null
 here=$(dirname "$0"); source "$here/../lib/lib.sh"; source "$here/../lib/restorelib.sh"; source "$here/plantlib.sh"

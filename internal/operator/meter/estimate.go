@@ -109,8 +109,7 @@ func (m *Meter) boundOf(r reading) (bound, error) {
 	b.least -= m.cluster.extremes(m.possible(r).widened(misdated)).most * (1 + m.Overhead) * (1 + m.NodeError)
 	b.likely, b.unmeasured = b.likely-mean.least, mean.most-mean.least
 	b.low, b.high = m.cluster.measuredRange(m.possible(r))
-	// The nodes' mean counts only for a reading that is a mean, and whose time is known to less than its length.
-	isMean, lowest := !r.scraped && r.ended.length() < max(m.nearlySample(), time.Second/2), m.lowestDraw(r)
+	isMean, lowest := m.isMean(r), m.lowestDraw(r)
 	ends := r.ended.widened(m.misdating())
 	for i, end := range [...]clock.Time{ends.from, ends.middle(), ends.to} {
 		nodes, known := until(end)
@@ -120,6 +119,11 @@ func (m *Meter) boundOf(r reading) (bound, error) {
 		b.most[i] -= m.atLeast(nodes.least)
 	}
 	return b, nil
+}
+
+// isMean reports whether the nodes' mean counts for a reading. That must be a mean, whose time is known to less than its length.
+func (m *Meter) isMean(r reading) bool {
+	return !r.scraped && r.ended.length() < max(m.nearlySample(), time.Second/2)
 }
 
 // lowestDraw returns the least that the nodes can have drawn in a reading, wherever that lies in its possible time.

@@ -27,7 +27,7 @@ func (m *Meter) Judge(now clock.Time, values []Value) (nodes *power.Watts, _ err
 		return nil, m.complaint
 	}
 	if m.IncludesNodes && b.watts/(1-m.Error) < m.atLeast(b.watts-b.likely) && m.cluster.hadSilence(m.possible(b.reading).widened(m.misdating()+misdated)) {
-		return nil, m.explain(b.showing()) // their silence passes for a swing, and a check has no later reading
+		return nil, m.explain(showing{b.watts, b.watts - b.likely}) // their silence passes for a swing, and a check has no later reading
 	}
 	if m.IncludesNodes {
 		nodes = new(power.Watts(b.watts - b.likely))

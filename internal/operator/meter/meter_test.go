@@ -33,8 +33,9 @@ type building struct {
 	server  *feed.Server // nil if the readers poll the meter itself
 	readers []*reader
 	demand  func(at time.Duration) power.Watts
-	losses  float64 // of the nodes' supplies
-	silent  power.Watts
+	losses  float64     // of the nodes' supplies
+	silent  power.Watts // what silent nodes draw
+	dark    power.Watts // and how much more they may
 
 	load     api.LoadTerms
 	catches  keptCatches
@@ -133,7 +134,7 @@ func (b *building) serve(number int, r *reader) {
 	const perSecond, offset = int(time.Second / tick), 7 // the roots' seconds are not the meter's
 	for first := max(len(b.draws)/perSecond-8, 0)*perSecond + offset; first+2*perSecond <= len(b.draws); first += perSecond {
 		draw.Seconds = append(draw.Seconds, api.DrawnSecond{
-			AgeMS: int64(len(b.draws)-first) * tick.Milliseconds(), MeasuredW: int64(mean(b.draws[first:first+perSecond]) - b.silent), UnmeasuredW: int64(b.silent),
+			AgeMS: int64(len(b.draws)-first) * tick.Milliseconds(), MeasuredW: int64(mean(b.draws[first:first+perSecond]) - b.silent), UnmeasuredW: int64(b.silent + b.dark),
 		})
 	}
 	draw.Catches, draw.TakesLosses = b.catches.at(b.now), b.catches != nil

@@ -23,6 +23,10 @@ type swing struct {
 	MeterSample, Late          float64
 	WrongLate                  float64 // by this, as the terms allow
 	Lowering, ClimbsAt         float64
+	Lost                       float64 // the share of the feed that the meter does not see
+
+	wasUnder bool // a reading was under the nodes' true draw
+	pardoned bool // it was caught since, and then taken for mended
 }
 
 func drawSwing(seed uint64) swing {
@@ -105,8 +109,10 @@ func (s *swing) play() (short float64) {
 			for part := range 20 {
 				feed += s.other(end-s.MeterSample*(float64(part)+0.5)/20) / 20
 			}
-			feed += (s.energy(end)-s.energy(end-s.MeterSample))/s.MeterSample + math.Mod(n, 2) + 1
-			m.Read(now, now, []meter.Value{{Watts: feed * (1 - meterError)}})
+			nodes := (s.energy(end) - s.energy(end-s.MeterSample)) / s.MeterSample
+			feed += nodes + math.Mod(n, 2) + 1
+			s.wasUnder = s.wasUnder || n > 0 && feed*(1-s.Lost) < nodes
+			m.Read(now, now, []meter.Value{{Watts: feed * (1 - meterError) * (1 - s.Lost)}})
 		}
 		if i%5 != 0 {
 			continue
@@ -117,7 +123,12 @@ func (s *swing) play() (short float64) {
 			MisdatedMS: 100, ShortestTTLS: shortestTTL,
 			Seconds: []api.DrawnSecond{{AgeMS: int64(1000 * (t - from)), MeasuredW: int64(s.told(from))}}, Loads: []api.LoadTerms{saved},
 		})
-		if load, due := m.Next(now); due {
+		_, wasCaught := m.Caught()
+		load, due := m.Next(now)
+		if _, caught := m.Caught(); s.wasUnder && wasCaught && !caught {
+			s.pardoned = true
+		}
+		if due {
 			saved.LoadW, saved.TTLS, saved.FallbackW = load.LoadW, *load.TTLS, *load.FallbackW
 			until := t + float64(saved.TTLS-shortestTTL+2) + s.Lowering
 			short = max(short, s.other(until)-float64(load.LoadW)-s.unused(t))
@@ -136,7 +147,7 @@ func checkSwings(t *testing.T, change func(seed int, s *swing)) {
 				s := drawSwing(uint64(seed))
 				change(seed, &s)
 				if short := s.play(); short > 10 {
-					t.Errorf("seed %d: the load is %.0f W short; %.3g", seed, short, s)
+					t.Errorf("seed %d: the load is %.0f W short; %.3v", seed, short, s)
 				}
 			}
 		})

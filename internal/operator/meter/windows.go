@@ -66,17 +66,17 @@ func (m *Meter) addBound(b bound) {
 	for count := 1; count <= m.unbroken; count += 1 + count/3 {
 		w := window{end: clock.Never, count: count}
 		var means [len(b.most)]float64
-		var shown showing
+		var read float64
 		for back := range count {
 			b := &m.bounds[len(m.bounds)-1-back]
 			for i, watts := range b.most {
 				means[i] += w.weight(back) * watts
 			}
 			w.end = min(w.end, b.ended.from.Add(time.Duration(back)*m.Sample-b.stood-m.LateError))
-			shown = showing{meter: shown.meter + w.weight(back)*b.watts, nodes: shown.nodes + w.weight(back)*(b.watts-b.likely)}
+			read += w.weight(back) * b.watts
 		}
 		if w.watts = slices.Max(means[:]) + m.misplaced(&w); w.watts < 0 {
-			m.catch(shown, b.ended.to)
+			m.catch(m.beside(w.watts, read), b.ended.to)
 			return
 		}
 		if !slices.ContainsFunc(m.latest, func(shorter window) bool { return shorter.watts <= w.watts }) {
@@ -106,14 +106,15 @@ func (m *Meter) misplaced(w *window) float64 {
 		noise = 0
 	}
 	swing, beat := max(nodes.width(), feed.width()-noise), max(rest.width()-2*noise, 0)
-	return curved*swing*(blur*blur+sample*min(sample, 2*blur))/(half*half) + beating*beat*max(blur, sample)/half + hidden*feed.high + m.unseen(w)
+	lately := m.bounds[max(len(m.bounds)-max(w.count, fewestJumps+1), 0):]
+	return curved*swing*(blur*blur+sample*min(sample, 2*blur))/(half*half) + beating*beat*max(blur, sample)/half + hidden*feed.high + m.unseenIn(lately)
 }
 
-// unseen returns how much too high the nodes' mean can be because their sensors leave out a part of each sample. A swing in step with
+// unseenIn returns how much too high the nodes' mean can be because their sensors leave out a part of each sample. A swing in step with
 // those errs each node for good, so no window thins it out. The nodes' phases are apart, so their errors add up as the root of how
 // many swing: a hall's sum is hardly off, and a rack's can be.
-func (m *Meter) unseen(w *window) float64 {
-	swing := m.missedSwing(m.bounds[max(len(m.bounds)-max(w.count, fewestJumps+1), 0):])
+func (m *Meter) unseenIn(bounds []bound) float64 {
+	swing := m.missedSwing(bounds)
 	return min(swing, 2*math.Sqrt(swing*float64(m.cluster.UnseenW)))
 }
 

@@ -33,3 +33,4 @@
 - [Swings hid that a slow meter read under its nodes](swings-hide-a-slow-meter-under-its-nodes.md)
 - [Silent nodes pardoned a broken meter](silent-nodes-pardon-a-meter.md)
 - [A catch that came through the roots was misdated, or came back](shared-catches-are-misdated.md)
+- [An old fault, or a silence, pardoned a broken meter](wrong-pardons.md)

@@ -11,3 +11,5 @@
 **Test.** `TestAMeterThatWasALittleLowIsBelievedAgain`, and `mended-meter-stays-in-doubt`.
 
 **Cost.** A mend can still go unseen if it is smaller than `other_rise`. The log then says to restart the reader. A doubt that lapses would let a wrong meter pass the cap each time.
+
+That comparison [pardoned broken meters](wrong-pardons.md), and was replaced.
