@@ -77,7 +77,6 @@ var managerRules = []rule{
 	{"a takeover takes off the ramp only what nodes have lost", "manager/ramp.go", "min(reserve, t.lapsed)", "reserve"},
 	{"under a ramp, only a reading cuts a node", "manager/trough.go", "need.Want = drawn", ""},
 	{"no setting under a test's tests a device", "manager/quarantine.go", "g.Headroom == n.testHeadroom()", "g.Headroom <= n.testHeadroom()"},
-	{"a manager makes room for a silent ungated node", "manager/quarantine.go", "|| n.Ungated &&", "|| false &&"},
 	{"others make room for cuts that wait behind writes", "manager/grants/slowcuts.go", "if n.cutIsLate(now) {", "if n.cutIsLate(now) && !n.cuts[0].followed {"},
 	{"under a ramp, a guess takes only a trial from others", "manager/trough.go", "newJob || n.estimate.Guessed()", "newJob && false"},
 	{"a silent node's lower floor adds nothing to the ramp", "manager/rampfloors.go", "n.lease.Run() != 0 && !n.served(now)", "false"},

@@ -62,7 +62,7 @@ func (n *member) review(now clock.Time) {
 		stuck = max(stuck, n.underFormerFloor())
 	}
 	need.Least = least - n.kept
-	if n.lease.Distrust(n.mayDrawAll(now)); n.mayDrawAll(now) { // so no other node gets those watts
+	if n.lease.Distrust(n.quarantined()); n.quarantined() { // it may yet draw its whole range, so no other node gets those watts
 		stuck, n.enclave.hadTrial = max(stuck, n.lease.Most()), true
 	}
 	if n.dateQuarantine(now); n.quarantined() && n.sharing {

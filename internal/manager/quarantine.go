@@ -39,13 +39,6 @@ func (n *member) hearOfTrial(r *wire.Report) {
 
 func (n *member) quarantined() bool { return n.OnTrial && !n.passed || n.onTrial && !n.Cleared }
 
-// mayDrawAll reports whether the node may draw its whole range whatever it is granted. So may an ungated one whose silence
-// has outlasted its lease, since it may be booting. The roots take longer to hear of that, and then count it themselves.
-// A shorter silence may be a cut of the network, whose nodes must not be cut for each other as they return.
-func (n *member) mayDrawAll(now clock.Time) bool {
-	return n.quarantined() || n.Ungated && n.Leaving == 0 && n.lease.Run() != 0 && !n.heardLately(now) && n.lost(now)
-}
-
 // dateQuarantine follows each review of the node.
 func (n *member) dateQuarantine(now clock.Time) {
 	if !n.quarantined() {

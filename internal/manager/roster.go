@@ -163,8 +163,8 @@ func (n *member) update(now clock.Time, m wire.Member) {
 		n.passed, n.mayPass = false, false
 	}
 	n.Member = m
-	n.lease.Distrust(n.mayDrawAll(now)) // as in admit
-	if m.JobRange.Max != 0 {            // at once, since the node's next acknowledgement is taken to confirm it
+	n.lease.Distrust(n.quarantined()) // as in admit
+	if m.JobRange.Max != 0 {          // at once, since the node's next acknowledgement is taken to confirm it
 		n.lease.Lower(n.most())
 	}
 	n.followNewFloor(now, floor)

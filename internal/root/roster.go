@@ -141,7 +141,7 @@ func (e *enclave) sendMembers(version uint64) {
 			Node: n.Name, Number: n.Number, Addr: n.Addr, Joined: n.Joined, Leaving: n.Leaving,
 			Floor: n.Published, FloorVersion: n.FloorVersion, FloorPending: n.Unconfirmed, WasWatched: n.WasWatched, OnTrial: n.OnTrial, Testing: n.Testing, OddTest: n.OddTest, Cleared: n.Cleared,
 			Serial: e.leader.state.KeySerial(n.Name), Hardware: n.Key, Told: e.leader.state.SimulatesOnPurpose(n), Range: n.Grantable(), Timing: n.Timing(), WritesPerMin: uint32(n.Sheet.WritesPerMin),
-			Hold: n.Hold(), Keep: n.Keeps(), Widest: n.Widest(), Successor: e.leader.state.SuccessorKey(n), Ungated: n.IsUngated() && n.Unlimited == 0,
+			Hold: n.Hold(), Keep: n.Keeps(), Widest: n.Widest(), Successor: e.leader.state.SuccessorKey(n),
 		}
 		if m.Hold != 0 && m.FloorPending {
 			m.Reserved = n.Reserved

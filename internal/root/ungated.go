@@ -10,7 +10,7 @@ import (
 )
 
 // noteBoots takes the enclave's new roll call. An ungated node that has been silent for a whole lease may be booting.
-// Its manager keeps room for it until then, unless that is new: a takeover's silence is shorter, and nobody should be cut for it.
+// A shorter silence is that of a takeover or of an agent's restart, for which nobody should be cut.
 func (e *enclave) noteBoots() {
 	readings, u := &e.tenure.readings.rollCall, &e.leader.next.update
 	var silent map[*state.Node]clock.Time

@@ -59,7 +59,6 @@ type Member struct {
 	OddTest      bool // flips with each new test
 	Cleared      bool // as in Grant
 	Told         bool // the roots take it to simulate on purpose, so an agent that is Untold must first announce itself
-	Ungated      bool // its jobs may start before its guard after a reboot, and the roots do not count it so yet
 
 	// Only the agent whose Report has this key is served, so one name has one lease.
 	// It is 0 until an agent has announced itself.
@@ -90,7 +89,7 @@ func (m *Member) fields(c *codec) {
 	differs := common{m.Range, m.Timing, m.Parts} != c.previous
 	budgeted := m.WritesPerMin != 0
 	held, narrowed := m.Hold != 0, m.Whole != datasheet.Range{}
-	c.flags(&m.FloorPending, &differs, &held, &m.Keep, &m.JobRange.Lockstep, &m.WasWatched, &m.JobIsLocal, &m.OnTrial, &narrowed, &m.Testing, &m.Cleared, &m.OddTest, &budgeted, &m.Told, &m.Ungated)
+	c.flags(&m.FloorPending, &differs, &held, &m.Keep, &m.JobRange.Lockstep, &m.WasWatched, &m.JobIsLocal, &m.OnTrial, &narrowed, &m.Testing, &m.Cleared, &m.OddTest, &budgeted, &m.Told)
 	number(c, &m.Job)
 	number(c, &m.Priority)
 	number(c, &m.Hardware)

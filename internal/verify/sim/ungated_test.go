@@ -9,7 +9,6 @@ import (
 	"wattlease/internal/base/clock"
 	"wattlease/internal/base/datasheet"
 	"wattlease/internal/base/power"
-	"wattlease/internal/protocol/lease"
 	"wattlease/internal/protocol/wire"
 	"wattlease/internal/root/state"
 )
@@ -110,7 +109,7 @@ func TestChangesOfTheRosterHideNoUngatedNodesSilence(t *testing.T) {
 	}
 }
 
-func TestRoomIsMadeForAnUngatedNodeAsSoonAsItsLeaseEnds(t *testing.T) {
+func TestRoomIsMadeOnceForASilentUngatedNode(t *testing.T) {
 	for _, device := range []string{"ideal", "inband", "gpu"} {
 		t.Run(device, func(t *testing.T) {
 			const limit = 4*lowest + 3000
@@ -124,7 +123,12 @@ func TestRoomIsMadeForAnUngatedNodeAsSoonAsItsLeaseEnds(t *testing.T) {
 			others := func() power.Watts { return s.node(2).limit() + s.node(3).limit() + s.node(4).limit() }
 			before := others()
 			resume := s.isolate(n.self())
-			if s.wait(lease.NodeTerm + 750*time.Millisecond); highest+others() > limit {
+			s.watchUntil(s.seconds()+5, func() {
+				if others() < limit-highest-100 {
+					t.Fatalf("it counts twice for a moment: %s", s.potentials())
+				}
+			})
+			if highest+others() > limit {
 				t.Fatalf("its pods would pass the cap: %s", s.potentials())
 			}
 			for range 100 {

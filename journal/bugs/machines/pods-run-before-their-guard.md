@@ -12,8 +12,8 @@ A taint was no option: a kubelet restarts the pods that are bound to its node, w
 
 **Cost.** A silent node of this kind takes its whole range from the others, beside the setting that its hold keeps. So does one whose pod is replaced slowly.
 
-**A quick boot.** The roots wait for a lease, so that a takeover cuts nobody, and a machine that was back in 2 s still passed the cap. Its manager can tell a takeover from a silence. So it now keeps the node's range, as for a quarantine, from the end of its lease until the roots count it. Keeping it from the first missed report [broke another promise](blip-floors-daemonset-nodes.md).
+**A quick boot.** The roots wait for a lease, so that a takeover cuts nobody, and a machine that was back in 2 s still passed the cap. Having its manager make room sooner [caused two new bugs](blip-floors-daemonset-nodes.md), and was undone.
 
 **Still open.** A machine that starts a job before those cuts have settled passes the cap (`pods-run-before-a-silence-shows` and `pods-run-at-once-after-a-quick-boot`), and so does one that boots within 10 s while its manager fails. A reboot gives no notice and a cut takes time, so only room that is kept at all times could prevent that, and the cap could then lend nothing of such a node's range.
 
-**Tests.** `TestRoomIsMadeForAnUngatedNodeThatMayBeBooting` and `TestRoomIsMadeForAnUngatedNodeAsSoonAsItsLeaseEnds`; scripts `pods-run-before-their-guard` and `pods-run-soon-after-a-lease`.
+**Tests.** `TestRoomIsMadeForAnUngatedNodeThatMayBeBooting` and `TestRoomIsMadeOnceForASilentUngatedNode`; scripts `pods-run-before-their-guard` and `pods-run-soon-after-a-lease`.
