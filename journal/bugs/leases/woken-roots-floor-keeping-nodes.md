@@ -9,4 +9,7 @@
 
 **Cost.** If such a node answers and yet ignores that first cut, the root hears of it one write and one settle later.
 
+**What is left.** The script failed again in a run of all scripts, and then in three of six. No job falls to its floors now, but in about one return of five the settings dip by 4 to 6% for a second or two. With 0.6.0 the deepest of 16 was 1.7%, and with one root paused 0.9%.
+The dips are watts in transit. Busy nodes that sat a few watts under their demand for the whole outage are then raised by up to 200 W, and cuts land before raises. The rules that find a held job probably ask for that; it was not traced further, and no fix was tried.
+
 **Test.** `TestASlightCutAsTheRootsReturnTakesLittleFromKeepingNodes`.
