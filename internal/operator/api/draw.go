@@ -67,6 +67,7 @@ type Catch struct {
 	Source   uint32 `json:"source,omitempty" doc:"The same under any name of the meter"`
 	MeterW   int64  `json:"meter_w,omitempty" minimum:"0" maximum:"10000000000" doc:"What it read"`
 	NodesW   int64  `json:"nodes_w,omitempty" minimum:"0" maximum:"10000000000" doc:"What its nodes drew then"`
+	OtherW   int64  `json:"other_w,omitempty" minimum:"0" maximum:"10000000000" doc:"What it had shown of the other loads until then"`
 	Mended   bool   `json:"mended,omitempty"`
 	AgeMS    int64  `json:"age_ms,omitempty" doc:"Since it was caught, or found mended"`
 	Revision uint64 `json:"revision,omitempty" doc:"That saved it. A meter is mended only by a call that names the revision of its catch"`

@@ -52,7 +52,7 @@ func (m *Meter) hearCatches(now clock.Time, all catches, load, circuit string) {
 	}
 	switch {
 	case m.caught == nil && !word.Mended:
-		m.Resume(Catch{float64(word.MeterW), float64(word.NodesW)}, at)
+		m.Resume(Catch{float64(word.MeterW), float64(word.NodesW), float64(word.OtherW)}, at)
 	case m.caught != nil && word.Mended && m.again < at:
 		m.Pardon()
 	}
@@ -66,7 +66,7 @@ func (m *Meter) tellCatch(now clock.Time, news []api.Catch, circuit string) []ap
 	}
 	word := api.Catch{Circuit: circuit, Source: m.Source, Mended: !caught, Revision: m.told.Revision}
 	if caught {
-		word.MeterW, word.NodesW, word.AgeMS = int64(c.MeterW), int64(c.NodesW), max(now.Sub(m.at).Milliseconds(), 0)
+		word.MeterW, word.NodesW, word.OtherW, word.AgeMS = int64(c.MeterW), int64(c.NodesW), int64(c.OtherW), max(now.Sub(m.at).Milliseconds(), 0)
 	}
 	return append(news, word)
 }

@@ -86,7 +86,7 @@ func TestACircuitsCatchReachesOtherReadersAndItsNewName(t *testing.T) {
 		}
 	}
 	h.run(10 * time.Second)
-	h.readers[1-h.setter].Circuits[0].Meter.Resume(meter.Catch{MeterW: 85e3, NodesW: 95e3}, h.now)
+	h.readers[1-h.setter].Circuits[0].Meter.Resume(meter.Catch{MeterW: 85e3, NodesW: 95e3, OtherW: 5e3}, h.now)
 	h.run(5 * time.Second)
 	for _, r := range h.readers {
 		for i, c := range r.Circuits {

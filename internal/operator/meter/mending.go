@@ -8,6 +8,8 @@ import (
 // A meter that was caught reads some share of its feed, which is its gain. Nothing that it has said of the other loads can be trusted,
 // not even before the catch, since nobody knows when its fault began. So there is one rule for a pardon: from one stretch of readings to a later
 // one, they must have grown by a larger factor than the feed can have. The gain has then risen. See hasGained for the bound.
+//
+// A meter that misses whole nodes also gains when their watts go to others. So it must leave the other loads as much as it used to as well.
 
 // mendedAfter is the least time for which a meter that has gained must be above its nodes.
 const mendedAfter = 10 * time.Second
@@ -99,7 +101,11 @@ func (m *Meter) showsGain(length int) bool {
 		return false
 	}
 	later, last := m.stretchOf(begins, length, 0), m.stretchOf(len(m.history)-short, short, 0)
-	if last.meter/(1-m.Error)-last.nodes.low < later.meter/(1+m.Error)-later.nodes.high {
+	left := last.meter/(1-m.Error) - last.nodes.low
+	if left < m.other {
+		return false
+	}
+	if left < later.meter/(1+m.Error)-later.nodes.high {
 		later = last // the gain may not have lasted, as with a loose contact
 	}
 	least := m.atLeast(m.caught.nodes)

@@ -179,3 +179,25 @@ func TestABriefFaultEndsBeforeItsCut(t *testing.T) {
 		}
 	}
 }
+
+func TestAMeterThatMissesSomeNodesGainsNothingWhenTheirJobEnds(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		b := newBuilding(t, slowlyRising)
+		b.catches = keptCatches{}
+		b.run(time.Minute)
+		b.losses = -0.25
+		if b.run(time.Minute); restarts {
+			b.readers = nil
+			b.addReader(slowlyRising)
+			b.run(time.Minute)
+		}
+		b.losses = -0.06
+		if b.run(2 * time.Minute); b.catches[""].Mended {
+			t.Error("it is pardoned")
+		}
+		b.losses = 0
+		if b.run(time.Minute); !b.catches[""].Mended {
+			t.Error("its repair is not seen")
+		}
+	}
+}

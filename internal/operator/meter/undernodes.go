@@ -21,6 +21,7 @@ type suspicions struct {
 	caught  *showing   // the highest of those that caught it, until the meter is mended
 	at      clock.Time // when that was
 	again   clock.Time // when it was last caught
+	other   float64    // what it had shown of the other loads until the first time
 
 	history []sighting // the last readings since the first that caught it
 	above   int        // how many of those in a row were above the nodes
@@ -31,14 +32,14 @@ type suspicions struct {
 }
 
 // Catch is what a later reader must know of a meter that was caught.
-type Catch struct{ MeterW, NodesW float64 }
+type Catch struct{ MeterW, NodesW, OtherW float64 }
 
 // Caught reports whether the meter has read under its nodes, and is not known to be mended.
 func (m *Meter) Caught() (Catch, bool) {
 	if m.caught == nil {
 		return Catch{}, false
 	}
-	return Catch{m.caught.meter, m.caught.nodes}, true
+	return Catch{m.caught.meter, m.caught.nodes, m.other}, true
 }
 
 // CaughtAt returns when the meter gave the figures of its Catch.
@@ -46,7 +47,7 @@ func (m *Meter) CaughtAt() clock.Time { return m.at }
 
 // Resume takes over what an earlier reader caught at some time.
 func (m *Meter) Resume(c Catch, at clock.Time) {
-	m.caught, m.at, m.again = &showing{c.MeterW, c.NodesW}, at, at
+	m.caught, m.at, m.again, m.other = &showing{c.MeterW, c.NodesW}, at, at, c.OtherW
 	m.above, m.windows = 0, nil
 	m.disbelieve(m.explainCatch())
 }
@@ -110,6 +111,9 @@ func higher(a, b showing) showing {
 // catch drops all that the meter has said, since nobody knows when its fault began. Only if its reading has just dropped to under
 // the nodes do the earlier ones last, as after any other fault. A brief fault then ends before the cut, which would hide its repair.
 func (m *Meter) catch(shown showing, at clock.Time) {
+	if m.caught == nil {
+		m.other = m.usualOther()
+	}
 	if m.caught == nil || shown.meter > m.caught.meter {
 		m.caught, m.at = &shown, at
 	}
@@ -118,6 +122,16 @@ func (m *Meter) catch(shown showing, at clock.Time) {
 	}
 	m.again, m.above = at, 0
 	m.disbelieve(m.explain(shown))
+}
+
+// usualOther returns the median of what the last readings left for the other loads, with silent nodes at their most.
+func (m *Meter) usualOther() float64 {
+	left := []float64{0}
+	for _, b := range m.bounds[max(len(m.bounds)-provenFor, 0):] {
+		left = append(left, max(b.likely-b.unmeasured-m.Overhead*(b.watts-b.likely+b.unmeasured), 0))
+	}
+	slices.Sort(left)
+	return min(left[len(left)/2], float64(m.OtherMost))
 }
 
 func (m *Meter) explain(shown showing) error {

@@ -40,7 +40,7 @@ func DescribeDraw(s *state.State, recent []draws.Total, now int64) api.Draw {
 func addCatches(all []api.Catch, l *state.Load, now int64) []api.Catch {
 	for _, c := range l.Catches {
 		all = append(all, api.Catch{
-			Load: l.Name, Circuit: c.Circuit, Source: c.Source, MeterW: int64(c.Meter), NodesW: int64(c.Nodes),
+			Load: l.Name, Circuit: c.Circuit, Source: c.Source, MeterW: int64(c.Meter), NodesW: int64(c.Nodes), OtherW: int64(c.Other),
 			Mended: c.Mended, AgeMS: now - c.At, Revision: c.Revision,
 		})
 	}
@@ -85,7 +85,7 @@ func FillLoad(in *api.SetLoad, r *state.Request) {
 	}
 	for _, c := range in.Catches {
 		r.Catches = append(r.Catches, state.Catch{
-			Circuit: c.Circuit, Source: c.Source, Meter: power.Watts(c.MeterW), Nodes: power.Watts(c.NodesW),
+			Circuit: c.Circuit, Source: c.Source, Meter: power.Watts(c.MeterW), Nodes: power.Watts(c.NodesW), Other: power.Watts(c.OtherW),
 			Mended: c.Mended, At: c.AgeMS, Revision: c.Revision,
 		})
 	}

@@ -15,9 +15,10 @@ type Catch struct {
 	Circuit string `cbor:"1,keyasint,omitempty"` // empty for the load's own meter
 	Source  uint32 `cbor:"2,keyasint,omitempty"` // tells the meter under another name
 
-	// What the meter read, and the least that the nodes drew.
+	// What the meter read, the least that the nodes drew, and what it had shown of the other loads until then.
 	Meter power.Watts `cbor:"3,keyasint,omitempty"`
 	Nodes power.Watts `cbor:"4,keyasint,omitempty"`
+	Other power.Watts `cbor:"5,keyasint,omitempty"`
 
 	Mended   bool   `cbor:"6,keyasint,omitempty"`
 	At       int64  `cbor:"7,keyasint,omitempty"` // in Unix milliseconds; in a request, how many before its own At

@@ -34,3 +34,4 @@
 - [Silent nodes pardoned a broken meter](silent-nodes-pardon-a-meter.md)
 - [A catch that came through the roots was misdated, or came back](shared-catches-are-misdated.md)
 - [An old fault, or a silence, pardoned a broken meter](wrong-pardons.md)
+- [An ended job pardoned a meter that missed whole nodes](ended-job-pardons-a-lost-input.md)

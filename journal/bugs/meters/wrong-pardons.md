@@ -11,7 +11,6 @@ These were the fourth and fifth wrong pardons. So I first wrote tests that draw 
 
 **Fix.** There is one rule, in `mending.go`. A meter with one gain reads in proportion to its feed. Between two stretches of readings, the feed changes by at most *C*: the nodes' most in the second, less their least in the first, plus each `other_rise` that fits into the time.
 As a factor that is at most 1 + *C*/*F*. *F* is the smallest feed that the first stretch allows if *C* is a rise, and its nodes plus `other_most` if *C* is a fall. A meter is pardoned only if its readings grow by more, with its error against it at both ends.
-The catch no longer stores a figure for the other loads.
 
 The nodes' bounds allow for a swing across a stretch's ends, and for one stray reading. They rest on the swing that the readings show, so one that is [in step](../../meter-swings.md#what-no-reader-can-see) with both the meter and the sensors can still beat them.
 
@@ -22,6 +21,7 @@ The nodes' bounds allow for a swing across a stretch's ends, and for one stray r
 | Nodes that are silent in both stretches draw the same in both | It passes `dead-nodes-hide-a-meters-repair`, but pardons 61 of 300 broken meters, and fails `booting-nodes-pardon-a-broken-meter` |
 
 **Still open.** Beside 12 silent nodes of 76, a repair of 18 kW stays in doubt (`dead-nodes-hide-a-meters-repair`). Those nodes' floors and one rise come to more, and the reader cannot know that they stayed off.
+Nor does a repair show if it is made while no reader runs, unless it outweighs all the rises since the catch (`repair-in-a-gap-stays-in-doubt`). The old rule saw more of those, by trusting the broken meter.
 The rule shows that the gain has risen, and not that it is whole. No reading can, while the nodes are held low.
 
 **Cost.** A repair must be larger by about twice the file's errors, and by more under a swing. After a reading drops to under the nodes, the fallback comes up to 12 s later than before, as it does for a silent meter.

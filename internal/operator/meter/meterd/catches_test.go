@@ -11,7 +11,7 @@ import (
 )
 
 func TestACaughtMeterIsKnownToTheNextReaderUntilItsFileIsRemoved(t *testing.T) {
-	dir, catch := filepath.Join(t.TempDir(), "cache"), meter.Catch{MeterW: 150e3, NodesW: 160e3}
+	dir, catch := filepath.Join(t.TempDir(), "cache"), meter.Catch{MeterW: 150e3, NodesW: 160e3, OtherW: 30e3}
 	start := func() (*reader, *meter.Meter) {
 		r := newReader(&stalling{}, dir, slog.New(slog.DiscardHandler))
 		m := meter.New(0, meter.Terms{Name: "building"}, &r.cluster)
