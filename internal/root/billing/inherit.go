@@ -210,6 +210,9 @@ func (b *Book) inheritRecord(r *Run, i *Inheritance) {
 		if i.Sums.Gap == 0 && b.overrules(r, &i.Record) && r.Undated.Until <= r.Outdated.Dated.From+DateSlack { // the record speaks for the time before the dates
 			b.SetUndated(r, 0, 0)
 		}
+		if b.Format7 && i.Ended == i.Started && r.Saved != nil { // no search has listed the kept record, so the run keeps its own place
+			r.Succeeds = r.Saved.Listing()
+		}
 		b.withdrawPart(r, i.Ended)
 		if r.Saved = new(i.Record); b.Format7 && (i.Measured >= r.Copy.Millis || !i.EndGuessed) && i.Sums.Had <= r.nodeMillis(r.Period)+int64(i.Nodes)*DateSlack {
 			r.Copy = Slice{b.filed(i), i.measurement()}

@@ -63,6 +63,7 @@ func (d *Dater) DateRuns(lines []Line, dates *Dates, last *LastList) {
 			t.doubtUnseenResize(run.Ended)
 		}
 		if d.followsRecovery() {
+			t.partIfMoved(run, period.Until)
 			t.dropEmptyGuesses(period)
 		}
 		if t.save(); d.followsRecovery() { // also the runs whose ends were guessed until now

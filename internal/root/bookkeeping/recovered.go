@@ -104,6 +104,18 @@ func (t *timeline) outdatesBackup(dated DatedRun, date int64) bool {
 	return run != nil && t.Book.IsUnconfirmed(run)
 }
 
+// partIfMoved is for such a job that has kept none of those nodes, so the next list will end its run. That must not be one that a file has brought, whose end would be guessed again.
+func (t *timeline) partIfMoved(dated DatedRun, date int64) {
+	if t.line.Nodes == "" || !t.outdatesBackup(dated, date) || !t.runsNow() || !t.isBooked(t.runs[len(t.runs)-1]) {
+		return
+	}
+	j := t.Cluster.Job(t.line.Name)
+	if t.runs[len(t.runs)-1].From != t.startOf(j) && len(t.Book.Find(j.Key).Placement().Nodes.Common(t.numbersOf(t.line.Nodes))) == 0 {
+		t.cut(between(date, stillRuns))
+		t.runs = append(t.runs, stretch{Interval: between(date, stillRuns), resumed: true})
+	}
+}
+
 // noteDated lets the job's runs overrule the records that files have kept of them.
 func (t *timeline) noteDated(period Interval) {
 	book, id := t.Book, t.line.Name

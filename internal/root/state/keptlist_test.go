@@ -146,3 +146,35 @@ func TestACopysEndStaysAGuessIfAListCannotAddTheTimeAfterIt(t *testing.T) {
 		t.Error("the time between the two runs is no gap")
 	}
 }
+
+func TestDatesBeforeTheFirstListBookARerunOnItsOwnNodes(t *testing.T) {
+	d := newDated(t)
+	d.start(10)
+	d.restoreAt(60)
+	young := keptRun(40, 40, 0)
+	young.On, young.Nodes = ranges.Of(9), 1
+	d.readFiles(keptRun(10, 16, 1), young)
+	jobs := []ListedJob{seven, {Name: "7", Nodes: "n009", Owner: ana}}
+	runs := []DatedRun{{Started: atSecond(10), Ended: atSecond(16)}, {Started: atSecond(40.3)}}
+	d.do(61, Request{Kind: DateRuns, Jobs: jobs, Notes: ListNotes{Dates: &Dates{Period: between(atSecond(5), atSecond(61)), Runs: runs}}})
+	d.do(70, Request{Kind: ReconcileJobs, Jobs: jobs[1:]})
+	d.want("10-16 40-61 61-70[61-70] 70-")
+	d.wantStays("10 [1 5], 40 [], 40 [9 10], 61 [9 10], 70 [9 10]")
+}
+
+func TestARunKeepsItsPlaceInSearchesWhenItCorrectsAnEmptyKeptRecord(t *testing.T) {
+	d := newDated(t)
+	d.start(10)
+	d.restoreAt(60)
+	empty := keptRun(10, 10, 1)
+	d.readFiles(empty)
+	d.list(70, "running", 0, 0, 0)
+	d.account(5, 71, []float64{10, 0})
+	d.end(80)
+	d.Apply(d.Revision-d.Base+1, Command{Bills: &billing.Entry{Save: []uint64{d.Book().RunsOf("7")[0].Serial}}})
+	place := d.Book().RunsOf("7")[0].Saved.Listing()
+	d.readFiles(empty)
+	if saved := d.Book().RunsOf("7")[0].Saved; saved.Corrects != empty.Number || saved.Listing() != place {
+		t.Errorf("the record corrects %d and is listed at %v, want %d and %v", saved.Corrects, saved.Listing(), empty.Number, place)
+	}
+}
