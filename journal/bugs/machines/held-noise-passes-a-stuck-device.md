@@ -10,4 +10,9 @@
 
 **Cost.** A narrow range with a steady sensor needs about 12 s for each of the test's three levels, in place of 1.2 s. A sensor that holds a value for longer than its data sheet allows is covered less well.
 
+**Still open.** A second independent test found both of these:
+
+- Sound GPUs whose steps are small took 75 to 93 s, where they took under 10 s before steps had to stand out from noise (`steady-gpus-do-not-finish-a-test`). Letting repeats thin the stated error did not help. The cause is not traced.
+- A stuck GPU passed in 2 tests of 11 under a job that drifted by 1% about every minute (`slow-drift-passes-a-stuck-device`). Such a job moves by as much as the step, so it can follow it by chance. No fix was tried.
+
 **Tests.** `TestAnErrorThatASensorHoldsPassesForNoStep`; scripts `held-noise-passes-a-stuck-device`, `held-noise-ends-a-quarantine` and `drift-passes-a-stuck-device`.
