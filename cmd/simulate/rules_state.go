@@ -52,6 +52,7 @@ var stateRules = []rule{
 	{"a change of the roots hides no proven list", "root/reboots.go", "r.config.SkippedRoots(v.Index)", "false"},
 	{"roots in doubt cut nodes that keep their settings", "root/root.go", "r.giveUpOnCaches(now)", ""},
 	{"a cache that roots in doubt have filled vouches for nothing", "root/reboots.go", "return r.state.CachesSpent || ", "return "},
+	{"floors above the base are no kept loan", "root/offers/keeping.go", "max(s.Tie.Base.Watts, s.Floors())", "s.Tie.Base.Watts"},
 	{"lines with holds share what a promised limit leaves", "root/offers/promises.go", "Shortfalls(b.keptAtMost())", "Shortfalls(0)"},
 	{"a hall's new hold waits for the cut that a promised limit needs", "root/offers/promises.go", "<= n.bound.offer+n.stuck", ">= 0"},
 	{"a silent line's watts come off the others' part of a promised limit", "root/offers/promises.go", "left -= kept", "left -= 0"},

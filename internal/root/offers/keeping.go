@@ -36,7 +36,7 @@ func (l *Loan) toKeep() answer {
 	// A new leader knows no loan. But no leader has told the site of less than the log holds.
 	if l.stage == Asking && kept.offered == 0 && s.Tie.Settled {
 		has := s.Floors() + min(l.books.Cap().ledger.Offered(), s.Held())
-		kept = answer{offered: max(has-s.Tie.Base.Watts, 0), from: s.Tie.Base.Watts}
+		kept = answer{offered: max(has-max(s.Tie.Base.Watts, s.Floors()), 0), from: s.Tie.Base.Watts} // floors that pass the base are no loan
 	}
 	return kept
 }

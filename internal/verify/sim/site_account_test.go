@@ -44,6 +44,19 @@ func TestAHallOfKeepingNodesKeepsItsLoanWithoutItsSite(t *testing.T) {
 	s.enforce(state.Request{Kind: state.SetCap, Watts: 2 * hallBase})
 }
 
+func TestANewLeaderTakesNoFloorsAboveTheBaseForAKeptLoan(t *testing.T) {
+	s := newSiteScript(t, "ideal", datasheet.KeepSetting)
+	s.east.powerUp(s.east.world.nodes[4]) // its floor does not fit the base
+	s.wait(10 * time.Second)
+	var before power.Watts
+	for _, n := range s.east.world.nodes[:4] {
+		before += n.limit()
+	}
+	s.lose(s.site.link(s.east))
+	s.killAll([]*process{s.east.leader().self()})
+	s.stays(before, 10*time.Second)
+}
+
 func TestAKeptLoanEndsWhenANodeIsMeantToFall(t *testing.T) {
 	s := newSiteScript(t, "ideal", datasheet.KeepSetting)
 	s.lose(s.site.link(s.east))

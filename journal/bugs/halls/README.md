@@ -110,3 +110,4 @@
 - [A hall of 0.5.0 was served, though its loads were not counted](old-hall-is-served.md)
 - [A site's cap did not name the hall that it waited for](site-waits-for-the-wrong-hall.md)
 - [A site that had yet to switch formats told a hall of room before the sensors showed it](unswitched-site-tells-of-room-early.md)
+- [A hall's new leader took floors above its base for a loan](found-floors-pass-for-a-kept-loan.md)
