@@ -112,6 +112,26 @@ A third model, which had written none of it, read each later change to a script,
 | Five scripts of bills left `open.txt` | They are unchanged | |
 | `kube/bills_test.go`, `paging_test.go`, `trials_test.go`, the tests of `meter`, and calls of `DateStakes` | More cases or assertions, or they follow the source | |
 
+### The final changes
+
+A fourth model, which had written none of it, read each change since 032ab51d to a script, a test, a checker or a promise, and what had been merged just before that commit. It ran no mutations.
+
+| Change | Verdict | Outcome |
+|---|---|---|
+| `TestARampTakesNoWaitsAtBarriersForDips`, the manager's test of the same rule and `ramp-holds-a-job-where-it-waits` went with [a fix that was undone](bugs/ramps/ramp-wears-a-steady-parallel-job-down.md) | Weaker: the bug is back, as in 0.6.0. That script showed an open bug even with the fix | The script is back, as an open one. It was run, and the job lost 73% of its work. The promise of a ramp is stronger again |
+| The test of a silent DaemonSet's node waits 5 s for its room, and not 1.5 s. The manual says the same, `pods-run-at-once-after-a-quick-boot` is open again, and a rule's removal went with its code | Weaker, as [that fix was undone](bugs/machines/blip-floors-daemonset-nodes.md): it broke the promise for a cut of 2 s. The manual of bdfb688b5 said 10 s. The test now also forbids a second cut | A known issue |
+| `pods-run-soon-after-a-lease` boots in 5 s, and not 4. A tester's script that wants the room within 4 s was not taken | Weaker: the limit follows the product, which needs about 4.3 s | The same known issue, which names 5 s |
+| `node-add-of-bmcs-floors-a-running-job` waits until its nodes are listed as answering | Its timing was changed after it failed. A preview in the first second still says that no job would lose, beside a line that the nodes do not answer, and nothing judged that | It previews at the old time too, which must be right or have that line. Slightly weaker than before |
+| `checkOverdueLoads` excuses a hall's highest recent base, and not today's | Slightly weaker, and bounded: only for a hall that is out of touch or has a distrusted device, and for one more lowering's time. No seed is named that needs it | Accepted |
+| meters.md: a meter that is partly repaired, or well for 10 s, can be believed again while its nodes draw little. A repair must also be larger | Weaker on that page. The old rule believed more broken meters | Both are known issues |
+| quarantine.md: a test can hold a job eight times as long on a noisy sensor | Weaker | A cost, now in the changelog |
+| bills.md: a date that comes too late for a correction leaves a gap, and reading the kept files can take 10 s | As strong: that time had no gap before, and the figure is only more exact | |
+| The bills' stories allow 2 s a node where dates are whole seconds | As strict: only new seeds have such dates, and the manual allows that much. CI plays none of those | |
+| The stories' new check, that a right bill gets no gap from a restore, is off but for eight seeds | New, and known to fail for others | A known issue |
+| `TestRootsInDoubtTakeAManagerToCutNodesThatKeepTheirSettings` waits 9 s, as does the manual | Later than 3 s, but bounded on both sides. 0.6.0 had no such cut | Accepted |
+| `TestACopyThatOutlastsItsRunIsChargedOnlyForWhatIsSure` has 200 ms less gap; `hung-blade-starves-its-neighbours` allows 10 s for 30, and watches the neighbours; `trials_test.go`; the removal for a hall's silent nodes is back | Stricter | |
+| `many-kept-records-hide-a-dated-job`, `proof_test.go`, the tests of `meter`, the other rules' removals | As strict: a setting with the old default, more cases, or they follow the source | |
+
 ## Since 0.5.0
 
 The review read every changed or deleted line of `faults/`, the auditor, the simulator's checkers and promises.md, and every removed line of a Go test outside the estimator and the old trainer. It compared the lists of tests' names, too.
