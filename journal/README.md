@@ -200,6 +200,7 @@ day; [docs/performance.md](../docs/performance.md) has the current ones.
 ## Bugs
 
 One entry for each bug: who found it, how it showed, its cause, the fix, its test and its cost. Each folder's README lists its entries.
+An entry may call a bug open that a later one mends. The [known issues](../docs/known-issues.md) are those of today.
 
 | Folder | Area |
 |---|---|

@@ -21,4 +21,6 @@ A story holds each job's bill in each month to the truth: within 1% and 10 ms a 
 
 **Left.** Of 900 stories from 5000, three fail, by 1 to 3 kJ. In 5047 a share changes unnoticed and the agents restart. In 5319 a second restore's date is drawn to an edge that the first had made. In 5875 dates come before any list, for a rerun that has gained a node.
 
+With `-stories.strict`, a story also fails if a bill that was right before a restore loses energy to a gap. Of 600 from 5000, 29 did so at 281d8e9d, by up to 9.5 kJ.
+
 **Wrong guess.** I dropped a run's empty guess after the timeline's other corrections. At a month's end that ended the first piece again (story 2254).

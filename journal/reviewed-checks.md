@@ -123,11 +123,11 @@ A fourth model, which had written none of it, read each change since 032ab51d to
 | `pods-run-soon-after-a-lease` boots in 5 s, and not 4. A tester's script that wants the room within 4 s was not taken | Weaker: the limit follows the product, which needs about 4.3 s | The same known issue, which names 5 s |
 | `node-add-of-bmcs-floors-a-running-job` waits until its nodes are listed as answering | Its timing was changed after it failed. A preview in the first second still says that no job would lose, beside a line that the nodes do not answer, and nothing judged that | It previews at the old time too, which must be right or have that line. Slightly weaker than before |
 | `checkOverdueLoads` excuses a hall's highest recent base, and not today's | Slightly weaker, and bounded: only for a hall that is out of touch or has a distrusted device, and for one more lowering's time. No seed is named that needs it | Accepted |
-| meters.md: a meter that is partly repaired, or well for 10 s, can be believed again while its nodes draw little. A repair must also be larger | Weaker on that page. The old rule believed more broken meters | Both are known issues |
+| meters.md: a meter that is partly repaired, or well for 10 s, can be believed again while its nodes draw little, and so can one that misses whole nodes. A repair must also be larger | Weaker on that page. The old rule believed more broken meters | All are known issues |
 | quarantine.md: a test can hold a job eight times as long on a noisy sensor | Weaker | A cost, now in the changelog |
 | bills.md: a date that comes too late for a correction leaves a gap, and reading the kept files can take 10 s | As strong: that time had no gap before, and the figure is only more exact | |
 | The bills' stories allow 2 s a node where dates are whole seconds | As strict: only new seeds have such dates, and the manual allows that much. CI plays none of those | |
-| The stories' new check, that a right bill gets no gap from a restore, is off but for eight seeds | New, and known to fail for others | A known issue |
+| The stories' new check, that a right bill gets no gap from a restore, is off but for eight seeds | New. A run of 600 seeds failed 29 | A known issue |
 | `TestRootsInDoubtTakeAManagerToCutNodesThatKeepTheirSettings` waits 9 s, as does the manual | Later than 3 s, but bounded on both sides. 0.6.0 had no such cut | Accepted |
 | `TestACopyThatOutlastsItsRunIsChargedOnlyForWhatIsSure` has 200 ms less gap; `hung-blade-starves-its-neighbours` allows 10 s for 30, and watches the neighbours; `trials_test.go`; the removal for a hall's silent nodes is back | Stricter | |
 | `many-kept-records-hide-a-dated-job`, `proof_test.go`, the tests of `meter`, the other rules' removals | As strict: a setting with the old default, more cases, or they follow the source | |
