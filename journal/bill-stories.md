@@ -19,7 +19,8 @@ A story holds each job's bill in each month to the truth: within 1% and 10 ms a 
 
 **Cost.** A record of a job with a share is about 9 bytes longer. A start that only a list gave is now moved by a date within 1.5 s too, which leaves one more empty record.
 
-**Left.** Of 900 stories from 5000, three fail, by 1 to 3 kJ. In 5047 a share changes unnoticed and the agents restart. In 5319 a second restore's date is drawn to an edge that the first had made. In 5875 dates come before any list, for a rerun that has gained a node.
+**Left.** Of the first 3,600 stories, 20 fail, most by under 3 kJ. The worst is 1049, by a quarter of a bill, and in 3286 two records overlap. `TestStoriesThatStillFail` has those, and [others lose energy to a gap](bugs/bills/dates-shrink-kept-records.md#left).
+Earlier, of 900 stories from 5000, three failed, by 1 to 3 kJ. In 5047 a share changes unnoticed and the agents restart. In 5319 a second restore's date is drawn to an edge that the first had made. In 5875 dates come before any list, for a rerun that has gained a node.
 
 With `-stories.strict`, a story also fails if a bill that was right before a restore loses energy to a gap. Of 600 from 5000, 29 did so at 281d8e9d, by up to 9.5 kJ.
 

@@ -48,6 +48,17 @@ func TestARightBillOutlastsARestore(t *testing.T) {
 	}
 }
 
+// These are expected to fail; see docs/known-issues.md.
+func TestStoriesThatStillFail(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{90, 298, 1049, 3286} {
+		s := drawStory(seed)
+		if s.strict = true; len(s.faults(nil)) == 0 {
+			t.Errorf("seed %d is right now, so move it to the tests above", seed)
+		}
+	}
+}
+
 func checkStory(t *testing.T, s story) {
 	t.Helper()
 	faults := s.faults(nil)

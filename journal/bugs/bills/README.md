@@ -38,6 +38,7 @@ Most of these entries patch the design of f1db4f7, in which every root worked ou
 - [A job that ended in an outage lost its whole bill](dated-end-in-outage-wipes-bill.md)
 - [A dated run paid for time that a kept record had](dated-run-overlaps-kept-record.md)
 - [Dates added a run again beside its kept record](dates-repeat-a-kept-resumed-run.md)
+- [Dates after a restore shrank right records, or ended a job](dates-shrink-kept-records.md)
 - [Dates wiped the energy of kept records](dates-wipe-kept-records.md)
 - [A root that died in an upgrade stopped all bills](dead-root-in-upgrade-stops-bills.md)
 - [A dead root stopped all bills after an upgrade](dead-root-stops-all-bills.md)
@@ -55,6 +56,7 @@ Most of these entries patch the design of f1db4f7, in which every root worked ou
 - [One distant root blocked usage and backups after a restore](far-root-blocks-records.md)
 - [A fast clock on Slurm's controller wiped a bill](fast-controller-wipes-bill.md)
 - [The first list after a restore wiped a bill, or doubled a rerun](first-list-after-a-restore.md)
+- [With no accounting, the first list after a restore lost runs or doubled them](first-list-and-kept-runs.md)
 - [The first list hid the time that its jobs had already run](first-list-hides-earlier-time.md)
 - [One flipped bit deleted every job's record](flipped-bit-in-records.md)
 - [A foreign root's records were copied, and waited for](foreign-roots-records.md)
