@@ -106,3 +106,18 @@ The test of format 6's metered backup failed once, at a load of 530 on 32 cores:
 `upgrade-of-a-site` takes a site and two halls from e078e9ea, one process at a time, with both kinds of hold and with running jobs. One hall goes before the site and one after. In its first run, no look at the devices found a lease over or a busy node at its floor.
 Jobs of a known draw paid within 0.01% for the time that was measured. Their gaps were 248 and 267 ms, and their agents were down for at most 281 and 293.
 Three more runs were right at a load of 180. With one agent kept down for 4 s, the script sees its nodes fall. It is not for CI: under random stalls all three runs had gaps of 2 to 7 s, as an agent that stalls for 250 ms reads no sensor, and in one an agent came back too late for its leases.
+
+## The logs of format 7
+
+Format 7 was still changing when its fixtures had to be made, so gathering entries and judging them were parted. A hook in `Apply` and `Restore`, laid over the source with `go build -overlay`, wrote down
+the entries of tests, seeds and a few scripts on real processes: about 32,000 logs, from the last commits before the release. The release itself then replayed the chosen ones, and gave their refusals, digests and snapshots.
+
+Earlier choices went by fields and kinds alone, which says nothing of a rule that stores nothing new. This one also goes by coverage: each block of `state`, `billing`, `bookkeeping`, `feedlog`, `seating` and `ledger`
+that an entry of format 7 or its snapshot reaches. About a third of the logs were studied, unlike ones first. A greedy choice then takes the beginnings of logs that add most for their bytes, until each block, field, and pair of a kind and a refusal is in one, and in two as far as the size allows.
+Cutting logs short is what keeps the file under 1.3 MB.
+
+The tests of the state and the simulator save no event of the roots, so my first choice lacked six kinds. The tests of `rootd` and the API have those.
+About 40 of the 1,080 stored fields are in no log, among them a flooded book's `Packed` and `Shortfall`. Only the fixture of every field has those.
+
+The metered cluster also has a meter's losses and its catch, a passed test, a watched node, an ended job's priority and a promised limit, and the site and its hall have a credit. The test looks for these in a backup, as no command prints them all.
+My first version looked after a restore too. But a restored hall joins again with no credit, and a restore forgets a passed test.

@@ -38,7 +38,7 @@ func (s *runningSite) progress(revision uint64) api.Progress {
 	return must(c.Progress(s.t.Context(), revision, 0))
 }
 
-func (s *runningSite) backUp() (file string) {
+func (s *site) backUp() (file string) {
 	file = filepath.Join(s.t.TempDir(), "backup")
 	s.run(0, words("backup", file))
 	return file

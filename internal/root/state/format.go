@@ -37,7 +37,7 @@ const (
 	// OldestRunning is that of wire.OldestRelease. A root that does not know it takes no part, so no older entry is written.
 	OldestRunning = Format6
 	// Released is the newest format that a release has written. Its rules and its fields never change.
-	Released = Format6
+	Released = Format7
 	Newest   = Format7
 )
 

@@ -51,7 +51,7 @@ func digest(s *State) uint32 {
 // Roots that are upgraded replay the old log from snapshots at different places, and beside roots that are
 // not. If an entry did anything else than it did then, they would differ, or undo a saved change.
 func TestReleasedLogsGiveTheStateThatTheyGave(t *testing.T) {
-	for _, format := range []Format{Format2, Format3, Format4, Format5, Format6} {
+	for format := Format2; format <= Released; format++ {
 		for number, log := range readReleasedLogs(releasedLogsPath(format)) {
 			t.Run(fmt.Sprintf("format %d log %d", format, number), func(t *testing.T) {
 				t.Parallel()
@@ -99,7 +99,7 @@ func replayReleased(t *testing.T, log []releasedEntry) {
 
 // A kind that a released format lacks must say so in its table, or it would reach roots that refuse it.
 func TestReleasedLogsSaveEveryKindThatIsNotNewer(t *testing.T) {
-	for _, format := range []Format{Format3, Format4, Format5, Format6} {
+	for format := Format3; format <= Released; format++ {
 		saved := map[Kind]bool{}
 		for _, old := range slices.Concat(readReleasedLogs(releasedLogsPath(format))...) {
 			if old.Entry == nil || old.Refusal != "" {

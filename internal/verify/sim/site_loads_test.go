@@ -314,7 +314,7 @@ func TestTheCreditOfAHallThatKeepsNoneIsFreedOnlyOnceItMustHaveHeard(t *testing.
 	s.reach(hallBase, 4*lowest)
 	heal := s.lose(s.site.link(s.east))
 	reading := s.read(s.west, 700)
-	if s.wait(loweringLimit); s.isEnforcedIn(s.west, reading) || s.east.log.state.Format() != state.Released {
+	if s.wait(loweringLimit); s.isEnforcedIn(s.west, reading) || s.east.log.state.Format() != state.OldestRunning {
 		t.Fatal("it is called enforced, or the hall was upgraded")
 	}
 	if heal(); !s.isEnforcedIn(s.west, reading) {
@@ -394,7 +394,7 @@ func TestASiteOfTheLastFormatTellsOfRoomOnlyOnceTheSensorsShowIt(t *testing.T) {
 	for _, n := range s.west.world.nodes[:4] {
 		s.west.disobey(n)
 	}
-	if s.isEnforcedIn(s.east, s.read(s.east, hallSpare+500)) || s.log.state.Format() != state.Released {
+	if s.isEnforcedIn(s.east, s.read(s.east, hallSpare+500)) || s.log.state.Format() != state.OldestRunning {
 		t.Fatal("it is called enforced, or the site was upgraded")
 	}
 }

@@ -9,7 +9,7 @@ import (
 	"wattlease/internal/root/state"
 )
 
-// drawUpgrade has one seed in six begin in the released format, as if some root were old, and switch in
+// drawUpgrade has one seed in six begin in the oldest format that may run, as if some root were old, and switch in
 // the middle of its storm. It has random numbers of its own, so that it changes no other draw.
 func (s *storm) drawUpgrade(seed uint64) {
 	const stream, latest = 0x666f726d, 12 * time.Second
@@ -22,7 +22,7 @@ func (s *storm) drawUpgrade(seed uint64) {
 // knownFormat returns the newest format that all roots know by now.
 func (w *world) knownFormat() state.Format {
 	if w.now < w.upgradedAt {
-		return state.Released
+		return state.OldestRunning
 	}
 	return state.Newest
 }
