@@ -25,7 +25,8 @@ day; [docs/performance.md](../docs/performance.md) has the current ones.
 | | [baseline](baseline.md) | What did the first whole version score, run by run? |
 | | [earlier-figures](earlier-figures.md) | What did earlier controllers score? |
 | | [bounds](bounds.md) | What does each bound forget, and does it say so? |
-| | [real-figures](real-figures.md) | Which builds do the manual's figures come from, and how do they compare with 0.3.0? |
+| | [real-figures](real-figures.md) | What did the builds up to 0.6.0 score, beside their forerunners? |
+| | [figures-0.7](figures-0.7.md) | Which runs do the manual's figures come from, and how do they compare with 0.6.0? |
 | Protocol | [ledger](ledger.md) | How does one ledger serve both levels? |
 | | [manager-kernel](manager-kernel.md) | Which part of a manager can break the cap? |
 | | [root-kernel](root-kernel.md) | Which part of a root can? |

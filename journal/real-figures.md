@@ -207,7 +207,7 @@ The manual now has only what was measured on this version. These rows were not m
 ## The days of 9,600 nodes with the trained estimator
 
 A build that merged 1765bc01 and d953c929, the last candidates for slow devices and for `redfish`, took turns with 0.5.0 on `make_scenarios.py`'s seeds 90451 to 90453. Three days ran at a time, on 7 to 13 cores each. No lease ran out.
-[The manual](../docs/performance.md#9600-nodes) has the new build's runs. Afterwards **`inband` went back to its earlier weights,** and one guard changed. With those weights, on other seeds, `inband-day` had misplaced 1.74, 1.79 and 2.01, and `lockstep-day` had lost 6.29, 6.51 and 14.16 and broken `reuse` each time.
+[A later entry](figures-0.7.md#what-left-the-manual) has most of the new build's runs. Afterwards **`inband` went back to its earlier weights,** and one guard changed. With those weights, on other seeds, `inband-day` had misplaced 1.74, 1.79 and 2.01, and `lockstep-day` had lost 6.29, 6.51 and 14.16 and broken `reuse` each time.
 
 | | 0.5.0 | Now | Aim | |
 |---|---|---|---|---|
@@ -227,7 +227,7 @@ I allowed a turn 240 s, which was too little: all three of 0.5.0's were stopped 
 
 ## Against the rivals on fresh seeds
 
-[The manual](../docs/performance.md#against-other-controllers) has the runs, of `make_lockstep.py` and `make_shapes.py` on seeds from 93101, and of 15 machines that another model wrote.
+[A later entry](figures-0.7.md#what-left-the-manual) has the runs, of `make_lockstep.py` and `make_shapes.py` on seeds from 93101, and of 15 machines that another model wrote.
 `gpu` was played at 814675c7, `bmc` at 1765bc01, and `redfish` by the merged build above. `ideal` and `inband` were played at f7e26792, whose weights they keep, and on only seven or eight seeds for lack of CPU.
 
 | Ratio to the best rival: `ideal`; `inband`; `bmc`; `gpu`; `redfish` | Now | Aim |
