@@ -222,6 +222,6 @@ An entry may call a bug open that a later one mends. The [known issues](../docs/
 
 ## Leads
 
-[The last check](last-check.md) says what was run on this version, and what was seen but not traced.
+[The last check](last-check-0.7.md) says what was run on this version. The [leads](leads/since-0.6.md), and [an earlier check](last-check.md), say what was seen but not traced.
 These say what became of bugs that were only suspected: in [saved data](leads/1.md), [the cap](leads/2.md), [halls](leads/3.md), [bills](leads/bills.md),
 [falls and access](leads/falls.md), [reuse](leads/6.md), [answers](leads/7.md), [users' files](leads/files.md) and [checks](leads/checks.md). [Those since 0.6.0](leads/since-0.6.md) are still open.

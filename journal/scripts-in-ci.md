@@ -26,6 +26,11 @@ The 21 rounds ran on 16 commits. A script was admitted if it was right 20 times 
 | All 214 | Twenty rounds would have taken an hour and a half. The 85 slower ones are the next to try |
 | As many at once as there are cores | No. CI runs one for every four cores, so that none waits for a core |
 
+## The fixes since 0.6.0
+
+The 49 quickest of their scripts that need no outside program were played 20 times on e45018c2, seven at a time on three cores, under the same stalls. 46 were right each time, and joined the list.
+`meter-check-uses-a-session` failed twice, for a bug that `meter-check-passes-unmeasured-nodes` now shows. `hall-minimum-preview-names-no-loser` failed twice, and is [a lead](leads/since-0.6.md). `paged-search-repeats-a-redated-start` once met a root that knew no leader, and does not ask again.
+
 ## What failed
 
 11 of 2,761 runs, each in another script. None of these is in CI.

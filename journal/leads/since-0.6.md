@@ -51,11 +51,11 @@ None of these has a script. They come from the authors of the fixes, and from in
 | A CLI of 0.6.0 drops a ticket's spare key, so new keys do not end that hall's old ticket | The drop was seen in a test |
 | 0.6% of the cap stayed owed for 12 calm seconds | `ops-full-holds` 7122, on starved cores |
 | Against roots of 0.6.0, `logout` of an expired session blames a recovery | Seen |
+| On a host that stalls, a site's preview of `hall minimum` can name no hall that would lose | 2 runs of 20 of `hall-minimum-preview-names-no-loser`. A pause of that hall's roots, manager or agent did not repeat it |
 | `ramp set` without `--band` ends the band, where the page keeps it | Read |
 
 ## What no seed covers
 
 The doubt after a reboot of all roots (`reboots.go`), the proofs of limits, and the real Redfish driver inside a cluster have only tests and scripts.
 
-Sweeps were small, and ran before the last changes: about 5,000 seeds of sites with loads, 3,000 of meters, 300 of bills and 4,500 of the Redfish driver. The bills' new checks were written after their fixes.
-`site-day`, 10,000 metered circuits and the removals of the new rules were not run.
+[The last check](../last-check-0.7.md) says which seeds and scripts were run on which code.
