@@ -19,6 +19,6 @@ The [check of clients' records](promise-check-0.7.md), the [review of changed ch
 | Seed | What failed | Cause |
 |---|---|---|
 | 100320000205 | A hall leased 2.6 kW more than its site held | [A bug](bugs/halls/found-floors-pass-for-a-kept-loan.md), now fixed |
-| 140320000081 | The settings passed a lowering by 172 W after 5 s. It was not called enforced | A `redfish` node got no cut. Both managers were killed in turn, and the leader twice. The root began to cut the other enclave for that node only after 4.5 s. Open |
+| 140320000081 | The settings passed a lowering by 172 W after 5 s. It was not called enforced | A `redfish` node got no cut. Both managers were killed in turn, and the leader changed twice. The root began to cut the other enclave for that node only after 4.5 s. Open |
 | 130320000604 | A quarantine's reserve passed a leaving hall's cap, in the entry that lowered that cap | By reading, the checker's. It ends an unrequested lowering's 5 s once the ledger fits, and leaves the reserve out of that. It was left as it is |
 | 2000320000382 | Harmless changes under a ramp cost 4% of the draw | Not traced. About one such seed in 10,000 has always failed |
