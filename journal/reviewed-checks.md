@@ -121,16 +121,17 @@ A fourth model, which had written none of it, read each change since 032ab51d to
 | `TestARampTakesNoWaitsAtBarriersForDips`, the manager's test of the same rule and `ramp-holds-a-job-where-it-waits` went with [a fix that was undone](bugs/ramps/ramp-wears-a-steady-parallel-job-down.md) | Weaker: the bug is back, as in 0.6.0. That script showed an open bug even with the fix | The script is back, as an open one. It was run, and the job lost 73% of its work. The promise of a ramp is stronger again |
 | The test of a silent DaemonSet's node waits 5 s for its room, and not 1.5 s. The manual says the same, `pods-run-at-once-after-a-quick-boot` is open again, and a rule's removal went with its code | Weaker, as [that fix was undone](bugs/machines/blip-floors-daemonset-nodes.md): it broke the promise for a cut of 2 s. The manual of bdfb688b5 said 10 s. The test now also forbids a second cut | A known issue |
 | `pods-run-soon-after-a-lease` boots in 5 s, and not 4. A tester's script that wants the room within 4 s was not taken | Weaker: the limit follows the product, which needs about 4.3 s | The same known issue, which names 5 s |
-| `node-add-of-bmcs-floors-a-running-job` waits until its nodes are listed as answering | Its timing was changed after it failed. A preview in the first second still says that no job would lose, beside a line that the nodes do not answer, and nothing judged that | It previews at the old time too, which must be right or have that line. Slightly weaker than before |
+| `node-add-of-bmcs-floors-a-running-job` waits until its nodes are listed as answering | Its timing was changed after it failed. In four runs, a preview in the first second had said that no job would lose, beside a line that the nodes do not answer. Nothing judged that any more | It previews at the old time too, which must be right or have that line. That is still slightly weaker. In four more runs, both previews were right |
 | `checkOverdueLoads` excuses a hall's highest recent base, and not today's | Slightly weaker, and bounded: only for a hall that is out of touch or has a distrusted device, and for one more lowering's time. No seed is named that needs it | Accepted |
 | meters.md: a meter that is partly repaired, or well for 10 s, can be believed again while its nodes draw little, and so can one that misses whole nodes. A repair must also be larger | Weaker on that page. The old rule believed more broken meters | All are known issues |
-| quarantine.md: a test can hold a job eight times as long on a noisy sensor | Weaker | A cost, now in the changelog |
+| quarantine.md: a test can hold a job eight times as long on a noisy sensor, and a narrow range can need minutes with any sensor | Weaker. The second was written after `steady-gpus-do-not-finish-a-test` broke the old figure | Costs, now in the changelog. That script stays open |
 | bills.md: a date that comes too late for a correction leaves a gap, and reading the kept files can take 10 s | As strong: that time had no gap before, and the figure is only more exact | |
 | The bills' stories allow 2 s a node where dates are whole seconds | As strict: only new seeds have such dates, and the manual allows that much. CI plays none of those | |
-| The stories' new check, that a right bill gets no gap from a restore, is off but for eight seeds | New. A run of 600 seeds failed 29 | A known issue |
+| The stories' new check, that a right bill gets no gap from a restore, is off but for eight seeds | New. A run of 600 seeds failed 29 | A known issue. `TestStoriesThatStillFail` has some |
 | `TestRootsInDoubtTakeAManagerToCutNodesThatKeepTheirSettings` waits 9 s, as does the manual | Later than 3 s, but bounded on both sides. 0.6.0 had no such cut | Accepted |
 | `TestACopyThatOutlastsItsRunIsChargedOnlyForWhatIsSure` has 200 ms less gap; `hung-blade-starves-its-neighbours` allows 10 s for 30, and watches the neighbours; `trials_test.go`; the removal for a hall's silent nodes is back | Stricter | |
-| `many-kept-records-hide-a-dated-job`, `proof_test.go`, the tests of `meter`, the other rules' removals | As strict: a setting with the old default, more cases, or they follow the source | |
+| `Released` is 7, and the storms and two tests of sites use `OldestRunning` in its place. `format6_test.go` became `formatextras_test.go` | Stricter: format 7 is held still. Upgrades are still played from format 6, whose fixtures are asked the same | |
+| `many-kept-records-hide-a-dated-job`, `stories.py`, `proof_test.go`, the tests of `meter`, the other rules' removals | As strict: a setting with the old default, more cases, or they follow the source | |
 
 ## Since 0.5.0
 
