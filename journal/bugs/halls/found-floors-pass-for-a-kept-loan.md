@@ -8,4 +8,7 @@
 
 **Fix.** It counts from the higher of the two.
 
-**Test.** `TestANewLeaderTakesNoFloorsAboveTheBaseForAKeptLoan`. It has no script on real processes.
+**What is left.** An independent test of the fix, by a model, found that the same sum leaves out a load that the hall pays for, so each new leader takes it off again (`keeping-halls-new-leader-pays-a-load-twice`). That is safe for the cap.
+Adding the load is not: one that has just risen is not yet off the leases, and would then pass for a loan. The log would have to say what was paid.
+
+**Tests.** `TestANewLeaderTakesNoFloorsAboveTheBaseForAKeptLoan`, and the script `found-floors-pass-for-a-kept-loan`, in which the settings had reached 325 kW under a site's cap of 300.

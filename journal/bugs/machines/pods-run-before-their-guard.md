@@ -17,3 +17,5 @@ A taint was no option: a kubelet restarts the pods that are bound to its node, w
 **Still open.** A machine that starts a job before those cuts have settled passes the cap (`pods-run-before-a-silence-shows` and `pods-run-at-once-after-a-quick-boot`), and so does one that boots within 10 s while its manager fails. A reboot gives no notice and a cut takes time, so only room that is kept at all times could prevent that, and the cap could then lend nothing of such a node's range.
 
 **Tests.** `TestRoomIsMadeForAnUngatedNodeThatMayBeBooting` and `TestRoomIsMadeOnceForASilentUngatedNode`; scripts `pods-run-before-their-guard` and `pods-run-soon-after-a-lease`.
+
+**An election delays the room too** (`election-delays-room-for-a-boot`, by an independent test, by a model). The silence is timed in the leader's memory, so a new leader waits a whole lease again, and room came after 5.3 to 6.9 s. No fix was tried.

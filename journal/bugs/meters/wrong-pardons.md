@@ -27,3 +27,5 @@ The rule shows that the gain has risen, and not that it is whole. No reading can
 **Cost.** A repair must be larger by about twice the file's errors, and by more under a swing. After a reading drops to under the nodes, the fallback comes up to 12 s later than before, as it does for a silent meter.
 
 **Tests.** `mending_test.go`; scripts `old-fault-pardons-a-broken-meter`, `silence-pardons-a-broken-meter` and `booting-nodes-pardon-a-broken-meter`.
+
+**Found afterwards,** by an independent test, by a model (`input-lost-while-idle-is-pardoned`). An input that is lost while its nodes draw little is caught only once they are busy. The readings before the catch already miss them, so the other loads seem low, and the meter is pardoned when those watts move. The feed had 197 kW of 190. No fix was tried.
