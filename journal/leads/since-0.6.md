@@ -9,6 +9,7 @@ None of these has a script. They come from the authors of the fixes, and from in
 | With "idle quarantines" forced on, mixed seed 100000000129 once passed a restored site's cap by 237 W | It no longer fails, and was not traced. The reserve's check leaves out sites and named limits |
 | Seed 140825012003 passes a ramped limit by 18 W on `keep` nodes, and 100825094149 has late duplicates. Their checks may be wrong | On 0.6.0; both now draw other stories |
 | Of six stuck nodes on `redfish`, one once ended with no quarantine, and 1,662 W were lent | It may never have been caught. Six later runs were clean |
+| Nodes that are found while a hall of keeping nodes is already cut off took its site to 325 kW of 300, though the hall had a loan that it could have cut | Once. They were powered with no `node add` |
 | A node's highest setting may be noted only at its first heartbeat | Read, and not found again |
 
 ## Changes that wait, or are refused
@@ -30,6 +31,8 @@ None of these has a script. They come from the authors of the fixes, and from in
 | After a restore of a 0.6.0 backup, an ended pod was billed for 41 s more | Once |
 | After a restore, a job spanned a month's end and had time twice; one that moved and moved back lost its last stint; with no dates, a list's `started` made runs overlap | Once each in drawn runs, before the last fixes of restores |
 | After restores with restarted agents, a job that ended 10 s before the backup lost its energy to a gap. A bill fell by 10% after its last dates | `books-restore` 7135 and `books-full-restore` 7117, before the last fixes of restores. A plain script did not repeat the first |
+| With no dates, a rerun that began 0.1 s before a crash and ended in the outage had no record and no gap | Once |
+| A resumed job whose outage spans a month's end has a gap of 2 to 6 s, and had none before the last fixes of lists after a restore | Two runs of two |
 | A scheduler that ignores its bookmark had 93 of 19,600 bills up to 17% off after a restore | One run of `full-cluster-bills` |
 | `limit show` dated a change 2.9 s before it was asked for, at a leader that had been paused. The manual allows 2 s | `shares` 7107; two scripts did not repeat it |
 | Two leaders gave an ended run peaks that were 1 to 4 W apart, and the same energy | `books-full-restore`, seed 7302 |
