@@ -124,12 +124,15 @@ A fourth model, which had written none of it, read each change since 032ab51d to
 | `node-add-of-bmcs-floors-a-running-job` waits until its nodes are listed as answering | Its timing was changed after it failed. In four runs, a preview in the first second had said that no job would lose, beside a line that the nodes do not answer. Nothing judged that any more | It previews at the old time too, which must be right or have that line. That is still slightly weaker. In four more runs, both previews were right |
 | `checkOverdueLoads` excuses a hall's highest recent base, and not today's | Slightly weaker, and bounded: only for a hall that is out of touch or has a distrusted device, and for one more lowering's time. No seed is named that needs it | Accepted |
 | meters.md: a meter that is partly repaired, or well for 10 s, can be believed again while its nodes draw little, and so can one that misses whole nodes. A repair must also be larger | Weaker on that page. The old rule believed more broken meters | All are known issues |
+| meters.md: a pardon needs the other loads as high as just before the catch, and no longer as before the fault | Weaker: it now says what the reader does. It was written after `input-lost-while-idle-is-pardoned` broke the old words | That script demands the old promise, and stays open |
 | quarantine.md: a test can hold a job eight times as long on a noisy sensor, and a narrow range can need minutes with any sensor | Weaker. The second was written after `steady-gpus-do-not-finish-a-test` broke the old figure | Costs, now in the changelog. That script stays open |
 | bills.md: a date that comes too late for a correction leaves a gap, and reading the kept files can take 10 s | As strong: that time had no gap before, and the figure is only more exact | |
 | The bills' stories allow 2 s a node where dates are whole seconds | As strict: only new seeds have such dates, and the manual allows that much. CI plays none of those | |
 | The stories' new check, that a right bill gets no gap from a restore, is off but for eight seeds | New. A run of 600 seeds failed 29 | A known issue. `TestStoriesThatStillFail` has some |
 | `TestRootsInDoubtTakeAManagerToCutNodesThatKeepTheirSettings` waits 9 s, as does the manual | Later than 3 s, but bounded on both sides. 0.6.0 had no such cut | Accepted |
 | `TestACopyThatOutlastsItsRunIsChargedOnlyForWhatIsSure` has 200 ms less gap; `hung-blade-starves-its-neighbours` allows 10 s for 30, and watches the neighbours; `trials_test.go`; the removal for a hall's silent nodes is back | Stricter | |
+| `many-bmcs` reads the unit of the total draw; 46 more scripts are in `steady.txt` | Stricter: it had taken megawatts for kilowatts, and could not set its case up | |
+| `counts-at-their-limits` and `woken-roots-floor-keeping-nodes` joined `open.txt` | They are unchanged, and have failed | Known issues |
 | `Released` is 7, and the storms and two tests of sites use `OldestRunning` in its place. `format6_test.go` became `formatextras_test.go` | Stricter: format 7 is held still. Upgrades are still played from format 6, whose fixtures are asked the same | |
 | `many-kept-records-hide-a-dated-job`, `stories.py`, `proof_test.go`, the tests of `meter`, the other rules' removals | As strict: a setting with the old default, more cases, or they follow the source | |
 
