@@ -53,3 +53,30 @@ Another model that wrote none of the product made 27 runs, four of them at 9,600
 
 One check was loosened: a wider maximum may be refused for a later limit's room, as the manual says.
 The checker still has nothing for wrong clocks, a month's end, the guard, real schedulers, sign-in, previews, `why`, halls' minimums, or meters over SNMP and Prometheus. Scripts cover those.
+
+## The last check
+
+An independent check, by a model, made 26 runs on fresh seeds with the checker unchanged, after its seven selftests had passed. They were of 3a747734, the round's last product.
+Those with a star were of c0b9e8a8, whose program differs only in a constant that tests read.
+
+**No run passed a cap, a limit or a meter's ceiling, lost or reordered a change, or kept a cut-off node above its floor for over 3 s. All 23 small runs passed. None of the three at 9,600 nodes did, each for its bills.**
+
+| Subject | Passed, with their seeds |
+|---|---|
+| `cap`, `cap_change`, `one_enclave` | `ops` 91217\*, `chaos` 91251, `chaos-roots4` 91242, `chaos-site` 91236, `quarantine` 91226 |
+| `floor_on_cutoff`, `reuse` | `cutoff` 91243, whose slowest fall took 2.7 s, and `reuse-site` 91244, whose slowest reuse took 3.1 s |
+| Limits and loads | `limit-start` 91248, `meter-quiet` 91249 |
+| Halls | `halls` 91246, `halls-tight` 91253, `halls-tight-holds` 91223\*, `halls-stuck-restore` 91237 |
+| `feed`, and BMCs | `meter` 91233, `feeds` 91229, `bmcs` 91247, `bmcs-stuck` 91228 |
+| Bills | `shares` 91231, `books-restore` 91235\* and 91241 |
+| Beside 0.6.0 | `ops-mixed-holds` 91239, `books-upgrade` 91232, `upgrade-half` 91245 |
+
+| Finding | Seen in | What it is |
+|---|---|---|
+| Three pairs of jobs both pay for 0.3 to 0.4 s of the same nodes, among 3,148 runs | `books-full-restore` 91267 | **The product, and open:** no energy may be counted twice. Each is at the edge of a preemption, before a restore that kept every `jobs.db`. The cause is not traced |
+| Two runs of one job change places in a search from one leader to the next. The records are the same | The same run | **The product, and open.** They may share one `Listing`, so that a page could skip one. That was not tried |
+| A run's peak is 0.7 or 0.9% above what its nodes drew. Its energy is within the bound | That run, and `books-full-restore` 91213\* | Probably the product: an agent joins readings that are nearly even, as in 0.6.0. That was only read in the code |
+| Nine jobs of one agent have gaps of 0.5 s, with no listed cause | `ops-full` 91262 | The host: that agent had waited 1.3 to 4.5 s for a CPU. **So gaps under faults at 9,600 nodes are still not judged** |
+
+Each case ran once or twice, on one or two cores, or six at 9,600 nodes, and no finding has a script. `halls-stuck-restore` never came within 1% of the site's ceiling for a second, and the settings of `halls-tight` and `bmcs-stuck` did for only 2 s, so those say little of it.
+Changes of the roots, full disks, a site's meter, `gpu` devices, `costs` and `outages` were not run, nor was anything that the checker [does not see](../tools/promisecheck/README.md#what-it-does-not-see).
