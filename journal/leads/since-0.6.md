@@ -36,6 +36,9 @@ None of these has a script. They come from the authors of the fixes, and from in
 | A scheduler that ignores its bookmark had 93 of 19,600 bills up to 17% off after a restore | One run of `full-cluster-bills` |
 | `limit show` dated a change 2.9 s before it was asked for, at a leader that had been paused. The manual allows 2 s | `shares` 7107; two scripts did not repeat it |
 | Two leaders gave an ended run peaks that were 1 to 4 W apart, and the same energy | `books-full-restore`, seed 7302 |
+| Three pairs of jobs both paid for 0.3 to 0.4 s of the same nodes, at preemptions before a restore that kept `jobs.db` | `books-full-restore` 91267, in [the last check](../promise-check-0.7.md#the-last-check). Not traced |
+| After a restore, two runs of one job changed places in a search from leader to leader, so a page might skip one | The same run. Not traced |
+| Two runs had peaks under 1% above what their nodes drew, probably as an agent joins nearly even readings | That run, and seed 91213 |
 
 ## Lost work, and access
 
