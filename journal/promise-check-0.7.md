@@ -78,5 +78,7 @@ Those with a star were of c0b9e8a8, whose program differs only in a constant tha
 | A run's peak is 0.7 or 0.9% above what its nodes drew. Its energy is within the bound | That run, and `books-full-restore` 91213\* | Probably the product: an agent joins readings that are nearly even, as in 0.6.0. That was only read in the code |
 | Nine jobs of one agent have gaps of 0.5 s, with no listed cause | `ops-full` 91262 | The host: that agent had waited 1.3 to 4.5 s for a CPU. **So gaps under faults at 9,600 nodes are still not judged** |
 
+One run of seed 91267 on bdfb688b5 had none of that seed's three findings. It had the paged search that has since been mended, and one run billed 0.4% too little. A seed does not fix the timing, so **it is not known whether the three are new.**
+
 Each case ran once or twice, on one or two cores, or six at 9,600 nodes, and no finding has a script. `halls-stuck-restore` never came within 1% of the site's ceiling for a second, and the settings of `halls-tight` and `bmcs-stuck` did for only 2 s, so those say little of it.
 Changes of the roots, full disks, a site's meter, `gpu` devices, `costs` and `outages` were not run, nor was anything that the checker [does not see](../tools/promisecheck/README.md#what-it-does-not-see).
