@@ -14,7 +14,7 @@ var meterRules = []rule{
 	{"a reader doubts a meter that another has caught", "operator/meter/catches.go", "case m.caught == nil && !word.Mended:", "case false:"},
 	{"the last reading lowers no bound", "operator/meter/windows.go", "!math.IsInf(m.before, 1)", "false"},
 	{"a window allows for the swing in it", "operator/meter/windows.go", "slices.Max(means[:]) + m.misplaced(&w)", "slices.Max(means[:])"},
-	{"a window allows for what sensors leave out", "operator/meter/windows.go", " + m.unseenIn(lately)", ""},
+	{"a window allows for what sensors leave out", "operator/meter/windows.go", " + m.unseenIn(lately)", " + 0*m.unseenIn(lately)"},
 	{"a window allows for seconds that are misdated", "operator/meter/estimate.go", "r.ended.widened(m.misdating())", "span{r.ended.middle(), r.ended.middle()}"},
 	{"a reading's rises count from all of its sample", "operator/meter/windows.go", "return (integral(ago+m.Sample) - integral(ago)) / m.Sample.Seconds()", "return integral(ago+time.Second) - integral(ago)"},
 	{"a meter's margin waits for slow writes", "root/state/metering.go", "time.Second+2*write", "write"},

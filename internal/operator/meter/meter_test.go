@@ -237,6 +237,15 @@ func TestAMeterThatReadsUnderItsOwnNodesIsWrong(t *testing.T) {
 	}
 }
 
+func TestAMeterThatReadsOnlyATwentiethUnderItsNodesIsWrongToo(t *testing.T) {
+	b := newBuilding(t)
+	b.losses, b.demand = -0.2, func(time.Duration) power.Watts { return 200 * kW } // it reads 190 kW
+	b.run(time.Minute)
+	if doubt := fmt.Sprint(b.readers[0].Doubt(b.now)); !strings.Contains(doubt, "while the nodes behind it draw 200kW") {
+		t.Error(doubt)
+	}
+}
+
 func TestAReadingOutranksWrongTerms(t *testing.T) {
 	for _, other := range []power.Watts{50 * kW, 100 * kW} {
 		b := newBuilding(t)

@@ -36,6 +36,6 @@ Another let a pause of long ago set the trough of a node that had since risen (`
 
 A job whose nodes wait in turn is just such a job. Whatever lies between its settings and its mean draw can be drawn at once, so a ramp with no band cannot both hold and leave that job its peaks. A broken ramp is worse than lost work, and a band gives the room.
 
-**Still open:** `ramp-wears-a-job-on-quick-devices-down`.
+**Still open:** `ramp-wears-a-steady-parallel-job-down`, whose job on `bmc` lost 16% of its work after the undoing, and `ramp-wears-a-job-on-quick-devices-down`.
 
 **Tests.** `TestARampHoldsNodesThatDipInTurn` fails with the fix that was undone. The first cause has only `ramp-wears-a-steady-parallel-job-down`, since the bound made no difference in 24 simulated runs.
