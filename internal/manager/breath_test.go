@@ -3,9 +3,6 @@ package manager
 import (
 	"testing"
 	"time"
-
-	"wattlease/internal/protocol/lease"
-	"wattlease/internal/protocol/wire"
 )
 
 func TestAManagerIsHeardThroughoutALongRead(t *testing.T) {
@@ -37,31 +34,10 @@ func TestLeasesAreAtRiskInATakeoverAndWhileReportsWait(t *testing.T) {
 		t.Error("also while all is well")
 	}
 	d.now = d.now.Add(2 * longestQueue)
-	if d.StepBehind(d.now); d.LeasesAtRisk(d.now) {
-		t.Error("also while it is only as far behind as in a large swing")
-	}
-	d.now = d.now.Add(lease.NodeRenewal)
 	if d.StepBehind(d.now); !d.LeasesAtRisk(d.now) {
 		t.Error("not while messages are left unread")
 	}
 	if d.step(); d.LeasesAtRisk(d.now) {
 		t.Error("also once it has caught up")
-	}
-}
-
-func TestAManagerTakesNoCPUFromAgentsThatAreLate(t *testing.T) {
-	c := newCrowd(1)
-	if c.wait(lease.NodeTerm); c.LeasesAtRisk(c.now) {
-		t.Fatal("its takeovers have not ended")
-	}
-	for _, n := range c.enclaves[1].members[:50] {
-		n.sent.ends = c.now.Add(ampleLease / 2)
-		c.hear(&wire.Report{Node: n.Node, Run: 1, Fence: c.tenure.Fence, Clock: c.now, Want: 3100})
-	}
-	if c.step(); c.now >= c.lateness.renewals.until {
-		t.Fatal("no renewals count as late")
-	}
-	if c.LeasesAtRisk(c.now) {
-		t.Error("it hurries, though it has read every report at once")
 	}
 }

@@ -21,8 +21,6 @@ const (
 	ampleLease = 1500 * time.Millisecond
 	// A late one outweighs lateWeight timely ones, and many are late once they lead by manyLate. So a few nodes on a bad link stop nothing.
 	lateWeight, manyLate = 4, 100
-	// farBehind is how long reports must have been left unread for leases to be at risk. With less, a full machine's managers hurry in every swing, and starve its agents.
-	farBehind = lease.NodeRenewal
 )
 
 type lateRenewals struct {
@@ -77,11 +75,10 @@ func (m *Manager) givesWay(now clock.Time) bool {
 	return strained && (m.rescuing() || now < m.lateness.renewals.until || (electing || m.welcome.Alert) && unanswered < lease.NodeTerm)
 }
 
-// LeasesAtRisk reports whether leases wait for this manager's CPU: in a takeover, or while it is far behind with its reports.
-// Late renewals are no sign of that. The agents may be the ones that lack CPU, and a manager that hurries then takes more of it from them.
+// LeasesAtRisk reports whether leases wait for this manager's CPU: in a takeover, while reports are left unread, or while many renewals are late.
 func (m *Manager) LeasesAtRisk(now clock.Time) bool {
 	takesOver := func(e *enclave) bool {
 		return e.rescuing || e.grants.Roster() == 0 && now.Sub(e.began) < lease.NodeTerm
 	}
-	return m.lateness.unread > farBehind || slices.ContainsFunc(m.enclaves, takesOver)
+	return m.lateness.unread > longestQueue || now < m.lateness.renewals.until || slices.ContainsFunc(m.enclaves, takesOver)
 }
