@@ -127,6 +127,7 @@ day; [docs/performance.md](../docs/performance.md) has the current ones.
 | | [quiet-samples](quiet-samples.md) | What is the least work for a sample that brings no news? |
 | | [least-work](least-work.md) | Which of a manager's work for a node changes nothing? |
 | | [giant-day](giant-day.md) | Why do 250,000 nodes on 32 cores break `reuse`? |
+| | [haste-on-a-full-machine](haste-on-a-full-machine.md) | Do managers that hurry cost a full machine its leases? |
 | | [vector-networks](vector-networks.md) | How can the estimator's networks be quick, in Go, and give the same answers everywhere? |
 | | [where-the-time-goes](where-the-time-goes.md) | Where does the time go when a large job ends or starts? |
 | | [large-days](large-days.md) | What do the largest days still lose, and to what? |

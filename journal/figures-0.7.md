@@ -30,7 +30,7 @@ e45018c2 played seeds 531711 and 531712, one day at a time. 0.6.0 also played 53
 | The slowest lowering, ms | 602, 500, 440 | 527, 495 |
 
 `giant-day` has no fault, so its drops are a bug. The host does not explain them: the second pair waited alike. The machine as a whole was short of watts for nearly all of the day's 45 s.
-The cause was not traced. Managers take a sixth more CPU on a machine that was already full, and since 0.6.0 they raise their priority and [take over differently](quick-takeovers.md) on busy cores. Neither change was switched off to test that.
+The cause was not traced. Managers take a sixth more CPU on a machine that was already full, and since 0.6.0 they raise their priority and [take over differently](quick-takeovers.md) on busy cores. [Later runs](haste-on-a-full-machine.md) with less of that priority settled nothing.
 The script `full-machine` plays the day, with `LARGE=1 SEED=531712`.
 
 ## 9,600 nodes
